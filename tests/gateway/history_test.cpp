@@ -149,5 +149,22 @@ TEST(History, AControllersNotesOutliveTheGatewayThatTookThem) {
     EXPECT_TRUE(cluster.history(1, valve).rows.empty());
 }
 
+TEST(History, ThatIsAskedAgainAfterAPassingReadErrorIsWhole) {
+    Cluster cluster(2);
+    cluster.run_with_readings(1s, 10ms);
+    cluster.power_off(1);
+    const wire::HistoryRequest request{1, sensor, wire::RowKind::arrival, {}, cluster.utc(), 0, 1000};
+    const auto flip_bits = [&] {
+        for (auto& [position, entry] : cluster[0].disk.entries) entry.at(8) ^= 1;
+    };
+    flip_bits();
+    ASSERT_NE(cluster.ask(0, request).gap, "");
+    flip_bits();
+    cluster.run_for(10s);
+    const wire::HistoryReply reply = cluster.ask(0, request);
+    EXPECT_EQ(reply.gap, "");
+    EXPECT_EQ(reply.rows.size(), cluster.heard.size());
+}
+
 }  // namespace
 }  // namespace punctual::testing

@@ -589,6 +589,20 @@ TEST(Stores, RowsThatAStartCouldNotReadAreCopiedOnceTheyCanBe) {
     EXPECT_FALSE(cluster.ask(0, {1, sensor, wire::RowKind::arrival, first - 1ms, first + 1ms, 0, 10}).rows.empty());
 }
 
+TEST(Stores, AStartThatCanReadNoneOfItsNewestRowsKeepsThemUntilItCan) {
+    Cluster cluster(2);
+    cluster.run_with_readings(2s, 10ms);
+    for (const std::size_t gateway : {0, 1}) cluster.stop(gateway);
+    cluster[1].disk = {};
+    auto entries = std::exchange(cluster[0].disk.entries, {});
+    cluster.start(0);
+    cluster[0].disk.entries.merge(entries);
+    cluster.start(1);
+    cluster[0].read_time = 1s;
+    cluster.run_for(15s);
+    EXPECT_EQ(cluster.under_replicated(), 0);
+}
+
 TEST(Stores, AStandInsNewDiskIsInDoubtUntilTheHomeOfItsCopiesHasThem) {
     Cluster cluster(6, {.old_repair_bytes_per_s = 200'000});
     cluster.partition({0, 3, cluster.client()});

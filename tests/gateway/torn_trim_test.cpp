@@ -1,6 +1,4 @@
 // A power cut may keep a trim and lose any of the notes that went with it. The hole is no damage.
-#include <gtest/gtest-spi.h>
-
 #include "gateway/lost_disks.hpp"
 
 namespace punctual::testing {
@@ -42,7 +40,7 @@ TEST_P(TornTrim, OnTwoDisksLeavesHistoryWhole) {
     for (const std::size_t gateway : {0, 1}) EXPECT_TRUE(std::ranges::none_of(cluster[gateway].disk.notes, is_segment));
 }
 
-TEST(PowerCut, KnownIssueInTheTrimOfASegmentThatWasNeverListedIsTakenForDamage) {
+TEST(PowerCut, InTheTrimOfASegmentThatHasJustBeenFilledIsNotTakenForDamage) {
     Cluster cluster(2);
     cluster[0].crowded = true;
     for (const Instant limit = cluster.now() + 1min; cluster[0].side; tear_any_trim(cluster, 0, false, false)) {
@@ -50,7 +48,7 @@ TEST(PowerCut, KnownIssueInTheTrimOfASegmentThatWasNeverListedIsTakenForDamage) 
         cluster.run_with_readings(500us, 500us);
     }
     cluster.start(0);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster[0].counters().torn_entries, 0), "torn_entries");
+    EXPECT_EQ(cluster[0].counters().torn_entries, 0);
 }
 
 }  // namespace

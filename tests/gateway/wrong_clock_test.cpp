@@ -108,5 +108,64 @@ TEST(WrongClocks, ABootInThePastForgetsNoLossAndNoTrim) {
     expect_the_present_whole(cluster);
 }
 
+void step_clocks(Cluster& cluster, Duration step) {
+    for (std::size_t gateway = 0; gateway < 3; ++gateway) cluster[gateway].clock_step = step;
+    cluster.run_for(2s);
+}
+
+void replace_disk(Cluster& cluster, std::size_t gateway) {
+    cluster.power_off(gateway);
+    cluster[gateway].disk = {};
+    cluster.start(gateway);
+    cluster.run_for(5s);
+}
+
+TEST(WrongClocks, ThatAreSetRightWipeNoRowAndStopNoRepair) {
+    Cluster cluster(3);
+    cluster.run_with_readings(15s, 3ms);
+    reboot_with_clocks(cluster, -month);
+    cluster.run_with_readings(30s, 3ms);
+    step_clocks(cluster, 0s);
+    EXPECT_EQ(cluster.on_disk(0).size(), cluster.heard.size());
+    replace_disk(cluster, 1);
+    EXPECT_EQ(cluster.on_disk(1).size(), cluster.heard.size());
+    EXPECT_EQ(cluster.history(1).gap, "");
+}
+
+TEST(WrongClocks, ThatLeapAheadStopNoRepair) {
+    Cluster cluster(3);
+    cluster.run_with_readings(15s, 3ms);
+    step_clocks(cluster, month);
+    replace_disk(cluster, 1);
+    EXPECT_EQ(cluster.on_disk(1).size(), cluster.heard.size());
+}
+
+TEST(WrongClocks, LeaveAFullLogToTheRowsThatWereWrittenLast) {
+    Cluster cluster(3, {.retention = {.bytes = 2 << 20}});
+    cluster.run_with_readings(1min, 3ms);
+    reboot_with_clocks(cluster, -month);
+    const Serial first = cluster.heard.size();
+    cluster.run_with_readings(15s, 3ms);
+    step_clocks(cluster, 0s);
+    cluster.run_with_readings(15s, 3ms);
+    const std::set<Serial> kept = cluster.on_disk(0);
+    ASSERT_FALSE(kept.contains(0));
+    EXPECT_EQ(std::distance(kept.lower_bound(first), kept.end()), cluster.heard.size() - first);
+}
+
+TEST(WrongClocks, KeepARowForItsRetentionAndNoLonger) {
+    Cluster cluster(3, {.retention = {.age = 5min}});
+    cluster.run_with_readings(15s, 3ms);
+    step_clocks(cluster, -month);
+    cluster.run_with_readings(15s, 3ms);
+    const Serial misdated = cluster.hear(0);
+    cluster.run_with_readings(15s, 3ms);
+    step_clocks(cluster, 0s);
+    cluster.run_for(4min);
+    EXPECT_TRUE(cluster.on_disk(0).contains(misdated));
+    cluster.run_for(1min);
+    EXPECT_FALSE(cluster.on_disk(0).contains(misdated));
+}
+
 }  // namespace
 }  // namespace punctual::testing

@@ -26,6 +26,16 @@ protected:
         std::fstream out(file, std::ios::in | std::ios::out | std::ios::binary);
         out.seekp(static_cast<std::streamoff>((first - 1) * page_bytes)) << std::string(count * page_bytes, '\0');
     }
+    /// Bytes 32 to 35 of the file name the first page of the list of free pages, from which each new row takes its own.
+    void zero_free_list() const {
+        sql::Database(file, sql::Database::Access::write)
+            .execute("INSERT INTO notes VALUES ('room', zeroblob(100000)); DELETE FROM notes WHERE name = 'room'");
+        std::ifstream header(file, std::ios::binary);
+        header.seekg(32);
+        std::size_t trunk = 0;
+        for (int count = 0; count < 4; ++count) trunk = trunk << 8 | static_cast<std::size_t>(header.get());
+        zero_pages(trunk, 1);
+    }
     [[nodiscard]] std::uint64_t query(const char* text) const {
         return sql::Statement(sql::Database(file, sql::Database::Access::write), text).number();
     }
@@ -96,12 +106,7 @@ TEST_F(BadDisk, AStoreThatCanTakeNoEntryIsReplacedAndItsNotesAreKept) {
         ASSERT_EQ(running.add(200), 200);
     }
     ASSERT_EQ(RunningLog(folder, 200, {.bytes = mib}).add(1), 1);
-    // Bytes 32 to 35 of the file name the first page of the list of free pages, from which each new row takes its own.
-    std::ifstream header(file, std::ios::binary);
-    header.seekg(32);
-    std::size_t trunk = 0;
-    for (int count = 0; count < 4; ++count) trunk = trunk << 8 | static_cast<std::size_t>(header.get());
-    zero_pages(trunk, 1);
+    zero_free_list();
     {
         RunningLog running(folder, 201);
         EXPECT_EQ(running.add(20), 19);
@@ -115,6 +120,34 @@ TEST_F(BadDisk, AStoreThatCanTakeNoEntryIsReplacedAndItsNotesAreKept) {
     EXPECT_EQ(find_note<int>(again.notes, "kept"), 7);
     EXPECT_EQ(again.log.holdings().size(), 19);
     EXPECT_EQ(readable().size(), 19);
+}
+
+TEST_F(BadDisk, AReplacedStoreClaimsNoneOfItsOldBatchesEvenBeforeItIsRead) {
+    // Each batch fills a segment, so the entry that marks the log's end takes the place of a whole one.
+    ASSERT_EQ(RunningLog(folder, 0).add(3, 4000), 3);
+    zero_free_list();
+    {
+        RunningLog running(folder, 3);
+        ASSERT_EQ(running.add(1), 0);
+        ASSERT_TRUE(running.store.take_set_aside());
+        EXPECT_TRUE(running.log.holdings().empty());
+    }
+    const RunningLog again(folder, 4);
+    EXPECT_TRUE(again.log.holdings().empty());
+    EXPECT_EQ(again.log.damaged().size(), 3);
+}
+
+// As in a store that 0.3.0 has replaced.
+TEST_F(BadDisk, ASoundEntryThatLacksItsBatchesIsDamage) {
+    ASSERT_EQ(RunningLog(folder, 0).add(3, 4000), 3);
+    Buffer blank = blank_record();
+    seal_record(blank);
+    sql::Statement(sql::Database(file, sql::Database::Access::write), "UPDATE entries SET bytes = ? WHERE position = 2")
+        .run(view(blank));
+    RunningLog running(folder, 3);
+    running.scrub();
+    EXPECT_EQ(running.log.holdings().size(), 2);
+    EXPECT_TRUE(running.log.damaged().contains({{}, 2}));
 }
 
 /// The parameter names the table or index whose first page is zeroed.
@@ -179,6 +212,33 @@ TEST_F(FullDisk, AStoreGoesOnWithinItsOwnRoomAcrossRestarts) {
     fs::remove(scratch.path() / "filler");
     again.add(200);
     EXPECT_GT(again.counters.stored_bytes, 5 * mib);
+}
+
+TEST_F(FullDisk, CostsNoRowOfAnHourEvenAcrossRestarts) {
+    const std::vector<FlowEntry> flows{{.spec = {.min_period = 200ms, .payload_bytes = 64}}};
+    constexpr std::size_t half_an_hour = 9000;
+    {
+        RunningLog running(folder, 0);
+        running.log.reserve_room_for(flows);
+        running.add(1, 1);
+        fill();
+        EXPECT_EQ(running.add(half_an_hour, 1), half_an_hour);
+    }
+    fill();
+    RunningLog again(folder, half_an_hour + 1);
+    again.log.reserve_room_for(flows);
+    fill();
+    again.add(half_an_hour, 1);
+    EXPECT_EQ(again.log.holdings().size(), 2 * half_an_hour + 1);
+    EXPECT_EQ(again.counters.failed_syncs, 0);
+}
+
+TEST_F(FullDisk, AReserveLeavesAsMuchOfASmallDiskFreeAsItTakes) {
+    RunningLog running(folder, 0);
+    running.log.reserve_room_for({{.spec = {.min_period = 1ms}}});
+    EXPECT_EQ(running.add(3000), 3000);
+    EXPECT_GT(fs::space(folder).available, 8 * mib);
+    EXPECT_GT(running.counters.stored_bytes, 7 * mib);
 }
 
 TEST_F(FullDisk, ALogLeavesTheLastBlocksForAnotherStoreToOpenWith) {

@@ -20,6 +20,10 @@ constexpr int most_ticks_in_read = 2s / beat_period;
 constexpr Duration fresh = 2s;
 // More than any two clocks can differ, and little enough to calculate with.
 constexpr Duration longest_uncertainty = std::chrono::years(10'000);
+// What a row takes in the file besides its payload, if it has a batch and an entry to itself.
+constexpr std::uint64_t lone_row_bytes = 96;
+// Rows that come fast enough to need more share their batches, and take a third of that.
+constexpr std::uint64_t most_reserve = std::uint64_t{1} << 30;
 
 constexpr std::string_view segment_prefix = "segment/";
 constexpr const char* damage_note = "damaged";
@@ -28,7 +32,9 @@ constexpr const char* uncertainty_note = "uncertainty";
 
 std::string note_name(const Segment& segment) { return fmt::format("{}{:016x}", segment_prefix, segment.from); }
 
-BatchLog::Extent extent_of(const Segment& segment) { return {segment.from, segment.to, segment.date()}; }
+BatchLog::Extent extent_of(const Segment& segment) {
+    return {segment.from, segment.to, segment.date(), segment.birth()};
+}
 
 /// The late end of its readings' intervals, which no one clock can make too early. A controller's rows have no say.
 std::optional<UtcTime> date_of(const wire::Batch& batch) {
@@ -74,6 +80,16 @@ BatchLog::BatchLog(Store& store, const Retention& retention, GatewayCounters& co
     load_tail(contents.end);
     holdings_ = index_.holdings();
     holdings_.add(open_.batches);
+    forget_emptied();
+}
+
+void BatchLog::forget_emptied() {
+    if (std::exchange(emptied_to_, store_.emptied_to()) == store_.emptied_to()) return;
+    if (open_.from < emptied_to_) close_segment();
+    for (LogPosition below = emptied_to_; const Segment* segment = index_.last_below(below);) {
+        below = segment->from;
+        forget_unreadable(*segment, {}, 0);
+    }
 }
 
 void BatchLog::load_tail(LogPosition end) {
@@ -82,6 +98,7 @@ void BatchLog::load_tail(LogPosition end) {
         std::uint64_t unread = to - open_.to;
         counters_.torn_entries += unread;
         for (const StoreEntry& entry : store_.read_now({open_.to, to})) {
+            if (entry.position < store_.emptied_to()) continue;
             open_.bytes += entry.bytes.size();
             const auto list = [&](const wire::Batch& batch) { open_.add(batch.id, batch.times, date_of(batch)); };
             if (for_each_batch(entry.bytes, list)) {
@@ -93,27 +110,50 @@ void BatchLog::load_tail(LogPosition end) {
             }
         }
         open_.to = to;
+        if (open_.times) open_.born.time = expiry_.age_clock();
         flawed_ = flawed_ || unread > 0;
+        if (unread > 0) unlisted_.insert(open_.from);
         // Once it is closed, the next start does not meet the same damage.
         if (to < end || unread > 0 || ended_torn_) close_segment();
     }
+}
+
+// The read may have failed for only a moment, and a segment without a date would be the first to go.
+void BatchLog::date_unlisted(UtcTime today) {
+    for (const LogPosition from : unlisted_) {
+        Segment segment = index_.take(*index_.starting_at(from));
+        segment.born.time = std::max(today, expiry_.age_clock().value_or(today));
+        set_note(note_name(segment), to_note(segment));
+        index_.add(std::move(segment));
+    }
+}
+
+void BatchLog::reserve_room_for(const std::vector<FlowEntry>& flows) {
+    std::uint64_t bytes = 0;
+    for (const auto& [name, loop, spec] : flows) {
+        // A command has a row, and so has its receipt.
+        const std::uint64_t rows = (spec.direction == Direction::down ? 2 : 1) * (1h / std::max(spec.min_period, 1us));
+        bytes += rows * (lone_row_bytes + spec.payload_bytes);
+    }
+    reserve_ = std::min(bytes, most_reserve);
 }
 
 void BatchLog::append(const wire::Batch& batch, Source source) {
     if (closed_ || next_.bytes.size() > max_waiting_bytes) return;
     const std::optional<UtcTime> date = date_of(batch);
     if (!date) misdating_.on_controllers_rows(batch.times);
-    add_to(next_, batch, date.value_or(today_.value_or(batch.times.to)), source);
+    add_to(next_, batch, date.value_or(today_.value_or(batch.times.to)), expiry_.age_clock(), source);
 }
 
-Holdings BatchLog::take_page(const std::vector<wire::Batch>& batches, std::optional<UtcTime> page_date) {
+Holdings BatchLog::take_page(const wire::Page& page) {
     Holdings declined;
     UtcTime declined_until = UtcTime::min();
     UtcTime taken_until = UtcTime::min();
     std::vector<std::pair<const wire::Batch*, UtcTime>> taken;
-    for (const wire::Batch& batch : batches) {
-        const UtcTime date = date_of(batch).value_or(page_date.value_or(batch.times.to));
-        if (expiry_.is_too_old(date) || (!has_room() && is_past_retention(date))) {
+    for (const wire::Batch& batch : page.batches) {
+        const UtcTime date = date_of(batch).value_or(page.reached.value_or(batch.times.to));
+        const UtcTime birth = expiry_.birth_of(date, page);
+        if (expiry_.has_expired(date, birth) || (!has_room() && expiry_.would_go_first(date, birth, index_))) {
             declined.add(batch.id);
             declined_until = std::max(declined_until, date);
         } else {
@@ -125,15 +165,16 @@ Holdings BatchLog::take_page(const std::vector<wire::Batch>& batches, std::optio
     if (!declined.empty()) expiry_.forgo(declined, declined_until);
     if (taken.empty()) return declined;
     Entry& entry = taken_until + fresh < today_ ? old_pages_.emplace_back() : next_;
-    for (const auto& [batch, date] : taken) add_to(entry, *batch, date, Source::repair);
+    for (const auto& [batch, date] : taken) add_to(entry, *batch, date, expiry_.birth_of(date, page), Source::repair);
     counters_.repaired_batches += taken.size();
     return declined;
 }
 
-void BatchLog::add_to(Entry& entry, const wire::Batch& batch, UtcTime date, Source source) {
+void BatchLog::add_to(Entry& entry, const wire::Batch& batch, UtcTime date, std::optional<UtcTime> birth,
+                      Source source) {
     if (entry.bytes.empty()) entry.bytes = blank_record(usual_entry_bytes);
     encode(entry.bytes, batch);
-    entry.waiters.push_back({batch.id, batch.times, date, source});
+    entry.waiters.push_back({batch.id, batch.times, date, birth, source});
     for_each_row(batch, [&](const BatchRow& row) {
         if (row.uncertainty <= most_uncertainty_) return;
         most_uncertainty_ = 2 * std::min(row.uncertainty, longest_uncertainty);
@@ -179,6 +220,7 @@ void BatchLog::start_write(Instant now, StoreWrite write) {
     for (const auto& [name, note] : writing_trim_.notes) write.notes[name] = note;
     write.trim_from = writing_trim_.trim_from;
     write.trim_to = writing_trim_.trim_to;
+    write.reserve = std::min(reserve_, most_bytes_ - std::min(most_bytes_, index_.bytes()));
     store_.write(std::move(write));
 }
 
@@ -197,6 +239,7 @@ void BatchLog::on_written(Instant now, const std::optional<std::string>& error) 
         trim_.trim_to = writing_trim_.trim_to;
         writing_waiters_.clear();
         writing_old_page_ = false;
+        forget_emptied();
         plan_trim();
         trim_alone_ = !was_alone;
         return;
@@ -210,6 +253,7 @@ void BatchLog::on_written(Instant now, const std::optional<std::string>& error) 
     open_.bytes += writing_bytes_;
     for (const Waiter& waiter : writing_waiters_) {
         open_.add(waiter.batch, waiter.times, waiter.date);
+        open_.born.time = std::max(open_.born.time, waiter.birth);
         holdings_.add(waiter.batch);
         on_synced_(now, waiter.batch, waiter.source);
     }
@@ -232,6 +276,7 @@ void BatchLog::tick(Instant now, UtcTime utc, std::optional<Duration> error) {
     if (closed_) return;
     // Rows that an earlier start dated ahead would hide the times of all that shared their segment.
     if (!today_ && open_.date() > utc) close_segment();
+    if (!today_) date_unlisted(utc);
     today_ = utc + error.value_or(0us);
     expiry_.tick(now, utc, error, index_, newest_time());
     expiry_.on_held(holdings_);
@@ -274,14 +319,15 @@ void BatchLog::plan_trim() {
     if (closed_ || trim_.trim_to > trim_.trim_from) return;
     const std::uint64_t bytes = index_.bytes() + open_.bytes;
     const Segment* due = expiry_.due(index_, bytes, false);
-    if (due == nullptr && store_.short_of_room()) {
-        due = expiry_.due(index_, bytes, true);
-        if (due != nullptr) ++counters_.trims_for_room;
-    }
-    if (due == nullptr) return;
+    const bool for_room = due == nullptr && store_.short_of_room();
+    if (for_room) due = expiry_.due(index_, bytes, true);
+    // After a torn write, the hole of a segment that was never listed would pass for damage. A full disk can't wait.
+    if (due == nullptr || (!error_ && !has_saved(note_name(*due)))) return;
+    if (for_room) ++counters_.trims_for_room;
 
     const Segment segment = index_.take(*due);
     holdings_.remove(segment.batches);
+    unlisted_.erase(segment.from);
     trim_.trim_from = segment.from;
     trim_.trim_to = segment.to;
     next_notes_.erase(note_name(segment));
@@ -319,18 +365,17 @@ void BatchLog::on_read(Instant now, const std::vector<StoreEntry>& entries) {
         if (!for_each_batch(entry.bytes, [&](const wire::Batch& batch) { batches.push_back(batch); })) whole = false;
     }
     if (!whole && read.extent.from == open_.from) close_segment();
-    const Segment* segment = whole ? nullptr : index_.last_below(read.extent.from + 1);
-    if (segment != nullptr && segment->from == read.extent.from) {
-        // Only a read of all of a closed segment can tell which batches are gone.
-        if (read.flow || read.extent.to != segment->to) return this->read(extent_of(*segment), {}, read.on_read);
-        forget_unreadable(*segment, batches, bytes);
+    if (const Segment* segment = index_.starting_at(read.extent.from)) {
+        // Only a read of all of a closed segment can tell which batches it has.
+        if (!read.flow && read.extent.to == segment->to) {
+            forget_unreadable(*segment, batches, bytes);
+            recall_readable(*index_.starting_at(read.extent.from), batches, bytes);
+            if (whole) unlisted_.erase(read.extent.from);
+        } else if (!whole) {
+            return this->read(extent_of(*segment), {}, read.on_read);
+        }
     }
-    if (!read.flow) {
-        const Segment* all = index_.last_below(read.extent.from + 1);
-        if (all != nullptr && all->from == read.extent.from && all->to == read.extent.to)
-            recall_readable(*all, batches, bytes);
-    }
-    read.on_read(now, batches);
+    read.on_read(now, batches, whole);
 }
 
 // A read may have failed for only a moment, and no peer may have another copy.
@@ -395,6 +440,12 @@ wire::TimeSpan BatchLog::widened(wire::TimeSpan span) const {
 
 wire::Damage BatchLog::damage() const {
     return {damage_.batches, {damage_.times.from, damage_.times.to + most_uncertainty_}};
+}
+
+std::vector<BatchLog::Extent> BatchLog::suspects() const {
+    std::vector<Extent> extents = damage_.batches.empty() ? std::vector<Extent>{} : overlapping(damage().times);
+    for (const LogPosition from : unlisted_) extents.push_back(extent_of(*index_.starting_at(from)));
+    return extents;
 }
 
 bool BatchLog::damaged_in(const wire::TimeSpan& span) const {

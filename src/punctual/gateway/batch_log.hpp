@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <set>
 #include <string>
 
 #include "punctual/gateway/config.hpp"
@@ -19,13 +20,15 @@ public:
     /// Who is waiting for a batch to be synced.
     enum class Source : std::uint8_t { own, peer, repair };
     using OnSynced = std::function<void(Instant now, const BatchId& batch, Source source)>;
-    using OnRead = std::function<void(Instant now, const std::vector<wire::Batch>& batches)>;
+    /// Unless it was `whole`, another read may find more.
+    using OnRead = std::function<void(Instant now, const std::vector<wire::Batch>& batches, bool whole)>;
 
     /// Enough to find a segment again, or to see that it has gone.
     struct Extent {
         LogPosition from = 0;
         LogPosition to = 0;
         UtcTime date;
+        UtcTime birth;
     };
 
     /// Reads the disk's index. `found` gets the notes that were there.
@@ -34,7 +37,9 @@ public:
     /// The batch is dropped unanswered if 8 MiB are waiting already, or if the write fails.
     void append(const wire::Batch& batch, Source source);
     /// Appends what repair has brought, unless it would be trimmed at once. Returns those that it has declined.
-    Holdings take_page(const std::vector<wire::Batch>& batches, std::optional<UtcTime> page_date);
+    Holdings take_page(const wire::Page& page);
+    /// Has the store hold room for an hour of these flows at their fastest.
+    void reserve_room_for(const std::vector<FlowEntry>& flows);
     /// What waits is still written. Later batches and notes are dropped unanswered.
     void close() { closed_ = true; }
     [[nodiscard]] bool closed() const { return closed_ && !writing_since_; }
@@ -78,6 +83,9 @@ public:
     [[nodiscard]] bool damaged_in(const wire::TimeSpan& span) const;
     /// The same, with every time that their rows may touch.
     [[nodiscard]] wire::Damage damage() const;
+    /// The segments in which another read may find more than the last did.
+    [[nodiscard]] std::vector<Extent> suspects() const;
+    [[nodiscard]] bool has_suspects() const { return !damage_.batches.empty() || !unlisted_.empty(); }
     /// Whether the start found damage, and could not tell which batches it took.
     [[nodiscard]] bool flawed() const { return flawed_; }
     /// Whether it found the last entry torn, as a power cut may leave it.
@@ -103,6 +111,7 @@ private:
         BatchId batch;
         wire::TimeSpan times;
         std::optional<UtcTime> date;
+        std::optional<UtcTime> birth;
         Source source = Source::own;
     };
     /// Batches that are to share an entry.
@@ -120,7 +129,9 @@ private:
              OnSynced on_synced);
 
     void load_tail(LogPosition end);
-    void add_to(Entry& entry, const wire::Batch& batch, UtcTime date, Source source);
+    void date_unlisted(UtcTime today);
+    void forget_emptied();
+    void add_to(Entry& entry, const wire::Batch& batch, UtcTime date, std::optional<UtcTime> birth, Source source);
     void close_segment();
     void plan_trim();
     void start_write(Instant now, StoreWrite write);
@@ -141,6 +152,9 @@ private:
     wire::Damage damage_;
     bool flawed_ = false;
     bool ended_torn_ = false;
+    std::set<LogPosition> unlisted_;  ///< The segments with entries that this start could not read, and so not list.
+    LogPosition emptied_to_ = 0;
+    std::uint64_t reserve_ = 0;
     Duration most_uncertainty_ = 1s;  ///< No row's is more.
 
     /// The trim that is due and the notes that go with it. After a failure it is written alone, to make room.

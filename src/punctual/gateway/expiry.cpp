@@ -50,9 +50,9 @@ void Expiry::tick(Instant now, UtcTime utc, std::optional<Duration> error, const
     if (error) {
         const UtcTime earliest = utc - *error;
         const UtcTime before = kept_.age_clock.value_or(std::min(newest.value_or(earliest), earliest));
-        const UtcTime oldest = index.oldest() != nullptr ? index.oldest()->date() : before;
-        const UtcTime paced = std::max(before + 2 * (now - ticked_at_.value_or(now)), oldest);
-        kept_.age_clock = std::max(before, std::min(earliest, paced));
+        const UtcTime oldest = index.first_born() != nullptr ? index.first_born()->birth() : before;
+        const Duration passed = now - ticked_at_.value_or(now);
+        kept_.age_clock = std::clamp(earliest, before + passed, std::max(before + 2 * passed, oldest));
         aged_before_ = std::min(earliest, *kept_.age_clock) - retention_.age;
     }
     const bool came_by_itself = ticked_at_ && utc - utc_ < clock_slack;
@@ -86,13 +86,29 @@ void Expiry::make_final(std::optional<UtcTime> horizon) {
 
 void Expiry::save() { changes_[expiry_note] = to_note(kept_); }
 
+UtcTime Expiry::birth_of(UtcTime date, const wire::Page& page) const {
+    if (!page.birth || !page.reached) return date;
+    const UtcTime there = date + (*page.birth - *page.reached);
+    const UtcTime here = std::max(date, there + (present_by(kept_.age_clock) - present_by(page.age_clock)));
+    if (!has_expired(date, here) || is_past(kept_.trimmed, date) || !page.age_clock || !kept_.age_clock) return here;
+    // The time of day may have leapt ahead before this disk was new, so only the sender knows the batch's age.
+    return *kept_.age_clock - std::max(*page.age_clock - there, 0us);
+}
+
+bool Expiry::would_go_first(UtcTime date, UtcTime birth, const SegmentIndex& index) const {
+    const Segment* oldest = index.first_born();
+    return is_past(kept_.trimmed, date) && (oldest == nullptr || birth < std::max(date, oldest->birth()) + clock_slack);
+}
+
 const Segment* Expiry::due(const SegmentIndex& index, std::uint64_t bytes, bool short_of_room) const {
-    const Segment* oldest = index.oldest();
+    const Segment* oldest = index.first_born();
     if (oldest == nullptr || !ticked_at_) return nullptr;
-    if (is_too_old(oldest->date())) return oldest;
+    for (const Segment* segment : {oldest, index.first_dated()}) {
+        if (has_expired(segment->date(), segment->birth())) return segment;
+    }
     if (bytes <= retention_.bytes && !short_of_room) return nullptr;
     // Times that have yet to come say nothing of age, so the order of writing decides.
-    const Segment* ahead = index.first_after(utc_ + clock_slack);
+    const Segment* ahead = index.first_born(present_by(kept_.age_clock) + clock_slack);
     return ahead != nullptr && ahead->from < oldest->from ? ahead : oldest;
 }
 
@@ -102,7 +118,7 @@ void Expiry::on_trimmed(const Segment& segment, const SegmentIndex& left) {
     UtcTime date = segment.date();
     if (is_ahead(date)) {
         raise(kept_.trimmed.ahead, date);
-        date = left.oldest() != nullptr ? std::min(left.oldest()->date(), utc_) : utc_;
+        date = left.first_dated() != nullptr ? std::min(left.first_dated()->date(), utc_) : utc_;
     }
     if (is_ahead(segment.latest())) {
         raise(kept_.trimmed.misdated, segment.latest());

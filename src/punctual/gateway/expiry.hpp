@@ -9,6 +9,8 @@ namespace punctual {
 
 /// Which segment of a log goes next, and what has gone. The time of day may be wrong, now or when a row was written,
 /// and neither must wipe the disk or make the present count as trimmed.
+///
+/// So rows age by a clock of their own, and go in the order of their births by that clock.
 class Expiry {
 public:
     /// It reads its notes from `found`, and puts their changes into `changes`, which must outlive it.
@@ -20,6 +22,16 @@ public:
     /// Call it now and then, when something is written anyway.
     void save();
 
+    /// It follows the time of day, but at between one and two times the pace of the monotonic clock. A blank store has
+    /// none until it has heard a peer's clock.
+    [[nodiscard]] std::optional<UtcTime> age_clock() const { return kept_.age_clock; }
+    /// When a batch of that date, which came in that page, was born by this disk's age clock.
+    [[nodiscard]] UtcTime birth_of(UtcTime date, const wire::Page& page) const;
+    [[nodiscard]] bool has_expired(UtcTime date, UtcTime birth) const {
+        return is_too_old(date) && birth + retention_.age < kept_.age_clock;
+    }
+    /// Whether a full log would trim such a batch before any that it has.
+    [[nodiscard]] bool would_go_first(UtcTime date, UtcTime birth, const SegmentIndex& index) const;
     /// The segment to trim from a log of that many bytes, if any.
     [[nodiscard]] const Segment* due(const SegmentIndex& index, std::uint64_t bytes, bool short_of_room) const;
     /// `left` is the log without it.
@@ -31,7 +43,6 @@ public:
     /// What went early and is held again no longer counts as trimmed.
     void on_held(const Holdings& held);
 
-    [[nodiscard]] bool is_too_old(UtcTime date) const { return date < aged_before_; }
     /// Whether that disk may have trimmed rows of this time.
     [[nodiscard]] bool is_past(const wire::Trimmed& disk, UtcTime time) const {
         return time <= disk.horizon() || (is_ahead(time) && time <= std::max(disk.ahead, disk.misdated));
@@ -44,14 +55,18 @@ public:
 
 private:
     struct Kept {
-        /// Follows the time of day, at no more than twice the pace of the monotonic clock. Rows age by it.
         std::optional<UtcTime> age_clock;
         wire::Trimmed trimmed;
         LogPosition untrimmed_from = 0;
         static auto fields(auto& self) { return std::tie(self.age_clock, self.trimmed, self.untrimmed_from); }
     };
 
+    [[nodiscard]] bool is_too_old(UtcTime date) const { return date < aged_before_; }
     [[nodiscard]] bool is_ahead(UtcTime time) const;
+    /// What the time of day would be, had it never gone back behind that age clock.
+    [[nodiscard]] UtcTime present_by(std::optional<UtcTime> age_clock) const {
+        return std::max(utc_, age_clock.value_or(utc_));
+    }
     void follow_clock(bool came_by_itself);
     void make_final(std::optional<UtcTime> horizon);
 

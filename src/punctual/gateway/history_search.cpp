@@ -35,6 +35,7 @@ void HistorySearch::start() {
     stores_.qualify(span(), request.kind, reply_);
     unread_ = log_.overlapping(span());
     std::reverse(unread_.begin(), unread_.end());
+    listed_to_ = log_.end();
     read_next();
 }
 
@@ -54,11 +55,25 @@ void HistorySearch::read_next() {
     const BatchLog::Extent extent = unread_.back();
     unread_.pop_back();
     log_.read(extent, requests_.front().flow,
-              [search = weak_from_this(), extent, answered = answered_](Instant /*now*/,
-                                                                        const std::vector<wire::Batch>& batches) {
+              [search = weak_from_this(), extent, answered = answered_](
+                  Instant /*now*/, const std::vector<wire::Batch>& batches, bool whole) {
                   const auto alive = search.lock();
-                  if (alive && alive->answered_ == answered) alive->take(extent, batches);
+                  if (!alive || alive->answered_ != answered) return;
+                  alive->take(extent, batches);
+                  if (!whole) alive->on_short_read(extent);
+                  alive->read_next();
               });
+}
+
+// The damage may be mended before this reply is finished, or may have been since the search began.
+void HistorySearch::on_short_read(const BatchLog::Extent& extent) {
+    survey_.erase(extent.from);
+    stores_.qualify(span(), requests_.front().kind, reply_);
+    if (listed_to_ == log_.end()) return;
+    for (const BatchLog::Extent& later : log_.overlapping(span())) {
+        if (later.to > listed_to_) unread_.push_back(later);
+    }
+    listed_to_ = log_.end();
 }
 
 void HistorySearch::take(const BatchLog::Extent& extent, const std::vector<wire::Batch>& batches) {
@@ -81,7 +96,6 @@ void HistorySearch::take(const BatchLog::Extent& extent, const std::vector<wire:
             }
         });
     }
-    read_next();
 }
 
 void HistorySearch::finish() {

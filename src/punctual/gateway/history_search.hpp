@@ -39,6 +39,7 @@ private:
     void start();
     void read_next();
     void take(const BatchLog::Extent& extent, const std::vector<wire::Batch>& batches);
+    void on_short_read(const BatchLog::Extent& extent);
     void finish();
     [[nodiscard]] bool worth_reading(const BatchLog::Extent& extent);
     [[nodiscard]] wire::TimeSpan span() const { return {requests_.front().from, requests_.front().to - 1us}; }
@@ -49,6 +50,7 @@ private:
 
     std::deque<wire::HistoryRequest> requests_;
     std::vector<BatchLog::Extent> unread_;
+    LogPosition listed_to_ = 0;  ///< The log's end when `unread_` was listed.
     wire::HistoryRows rows_;
     wire::HistoryReply reply_;
     std::uint64_t answered_ = 0;  ///< Tells a read for an earlier request from this one's.

@@ -142,10 +142,10 @@ void Repair::on_want(Address from, wire::Want want) {
     if (!reading_for_.insert(from).second) return;
 
     log_.read(*extent, std::nullopt,
-              [this, from, wanted = std::move(want.batches), reached = extent->date](
-                  Instant /*now*/, const std::vector<wire::Batch>& batches) {
+              [this, from, wanted = std::move(want.batches), extent = *extent](
+                  Instant /*now*/, const std::vector<wire::Batch>& batches, bool /*whole*/) {
                   reading_for_.erase(from);
-                  wire::Page page{{}, reached};
+                  wire::Page page{{}, extent.date, extent.birth, log_.expiry().age_clock()};
                   std::size_t bytes = 0;
                   for (auto batch = batches.rbegin(); batch != batches.rend() && bytes < max_page_bytes; ++batch) {
                       if (!wanted.contains(batch->id)) continue;
@@ -166,14 +166,14 @@ void Repair::on_page(Instant now, Address from, const wire::Page& page) {
     if (page.batches.empty()) donor.not_before = now + offer_period;
 
     std::size_t bytes = 0;
-    std::vector<wire::Batch> lacked;
+    wire::Page lacked{{}, page.reached, page.birth, page.age_clock};
     for (const wire::Batch& batch : page.batches) {
         bytes += batch.rows.size();
         if (log_.holdings().contains(batch.id) || unsynced_.contains(batch.id)) continue;
         unsynced_.add(batch.id);
-        lacked.push_back(batch);
+        lacked.batches.push_back(batch);
     }
-    declined_.add(log_.take_page(lacked, page.reached));
+    declined_.add(log_.take_page(lacked));
     if (is_old(now, page.reached)) {
         const double seconds = static_cast<double>(bytes) / static_cast<double>(config_.old_repair_bytes_per_s);
         next_old_page_ = std::max(next_old_page_, now) + scaled(1s, seconds);

@@ -25,14 +25,14 @@ void Scrubber::tick(Instant now) {
 
 void Scrubber::plan_second_look(Instant now) {
     const bool more = std::exchange(torn_entries_, counters_.torn_entries) != counters_.torn_entries;
-    if (log_.damaged().empty()) {
+    if (!log_.has_suspects()) {
         suspects_.clear();
         look_again_at_ = never;
     } else if (more || look_again_at_ == never) {
         patience_ = first_patience;
         look_again_at_ = std::min(look_again_at_, now + patience_);
     } else if (now >= look_again_at_ && suspects_.empty()) {
-        suspects_ = log_.overlapping(log_.damage().times);
+        suspects_ = log_.suspects();
         patience_ = std::min(2 * patience_, rest);
         look_again_at_ = now + patience_;
     }
@@ -41,7 +41,8 @@ void Scrubber::plan_second_look(Instant now) {
 void Scrubber::look_again() {
     const BatchLog::Extent extent = suspects_.back();
     suspects_.pop_back();
-    log_.read(extent, std::nullopt, [](Instant /*then*/, const std::vector<wire::Batch>& /*batches*/) {});
+    log_.read(extent, std::nullopt,
+              [](Instant /*then*/, const std::vector<wire::Batch>& /*batches*/, bool /*whole*/) {});
 }
 
 void Scrubber::read_next(Instant now) {
@@ -50,7 +51,8 @@ void Scrubber::read_next(Instant now) {
     next_at_ = now + (extent ? read_period : rest);
     if (!extent) return;
     log_.read(*extent, std::nullopt,
-              [this, torn = counters_.torn_entries](Instant then, const std::vector<wire::Batch>& /*batches*/) {
+              [this, torn = counters_.torn_entries](Instant then, const std::vector<wire::Batch>& /*batches*/,
+                                                    bool /*whole*/) {
                   // Damage seldom ends with one segment, and a store that was replaced has lost them all.
                   if (counters_.torn_entries != torn) read_next(then);
               });

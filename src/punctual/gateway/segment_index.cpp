@@ -9,25 +9,32 @@ void SegmentIndex::add(Segment segment) {
     bytes_ += segment.bytes;
     most_ahead_ = std::max(most_ahead_, segment.latest() - segment.date());
     const std::pair key{segment.date(), segment.from};
-    by_position_[key.second] = &segments_.emplace(key, std::move(segment)).first->second;
+    const Segment& added = segments_.emplace(key, std::move(segment)).first->second;
+    by_position_[added.from] = by_birth_[{added.birth(), added.from}] = &added;
 }
 
 Segment SegmentIndex::take(const Segment& segment) {
     bytes_ -= segment.bytes;
     by_position_.erase(segment.from);
+    by_birth_.erase({segment.birth(), segment.from});
     return std::move(segments_.extract({segment.date(), segment.from}).mapped());
 }
 
-const Segment* SegmentIndex::oldest() const { return segments_.empty() ? nullptr : &segments_.begin()->second; }
+const Segment* SegmentIndex::first_dated() const { return segments_.empty() ? nullptr : &segments_.begin()->second; }
 
-const Segment* SegmentIndex::first_after(UtcTime time) const {
-    const auto place = segments_.upper_bound({time, std::numeric_limits<LogPosition>::max()});
-    return place == segments_.end() ? nullptr : &place->second;
+const Segment* SegmentIndex::first_born(UtcTime after) const {
+    const auto place = by_birth_.upper_bound({after, std::numeric_limits<LogPosition>::max()});
+    return place == by_birth_.end() ? nullptr : place->second;
 }
 
 const Segment* SegmentIndex::last_until(UtcTime time) const {
     const auto place = segments_.upper_bound({time, std::numeric_limits<LogPosition>::max()});
     return place == segments_.begin() ? nullptr : &std::prev(place)->second;
+}
+
+const Segment* SegmentIndex::starting_at(LogPosition position) const {
+    const auto place = by_position_.find(position);
+    return place == by_position_.end() ? nullptr : place->second;
 }
 
 const Segment* SegmentIndex::last_below(LogPosition position) const {

@@ -16,11 +16,12 @@ struct Segment {
     std::uint64_t bytes = 0;
     std::optional<wire::TimeSpan> times;
     Holdings batches;
-    /// The latest that its newest batch can have been made, by the gateways' clocks.
     struct Date {
         std::optional<UtcTime> time;
         static auto fields(auto& self) { return std::tie(self.time); }
-    } made;
+    };
+    Date made;  ///< The latest that its newest batch can have been made, by the gateways' clocks.
+    Date born;  ///< The same by `Expiry::age_clock`, which is later if the gateways' clocks had gone back.
 
     void add(const BatchId& batch, const wire::TimeSpan& batch_times, std::optional<UtcTime> batch_date) {
         batches.add(batch);
@@ -29,10 +30,11 @@ struct Segment {
     }
     /// Of its rows' own times. Those are the early ends of readings' intervals, and whatever a controller said.
     [[nodiscard]] UtcTime latest() const { return times ? times->to : UtcTime{}; }
-    /// What it ages by.
     [[nodiscard]] UtcTime date() const { return made.time.value_or(latest()); }
+    /// What it ages from.
+    [[nodiscard]] UtcTime birth() const { return std::max(date(), born.time.value_or(UtcTime::min())); }
     static auto fields(auto& self) {
-        return std::tie(self.from, self.to, self.bytes, self.times, self.batches, self.made);
+        return std::tie(self.from, self.to, self.bytes, self.times, self.batches, self.made, self.born);
     }
 };
 
@@ -50,9 +52,10 @@ public:
     /// `segment` must be one of these.
     Segment take(const Segment& segment);
 
-    [[nodiscard]] const Segment* oldest() const;
-    [[nodiscard]] const Segment* first_after(UtcTime time) const;
+    [[nodiscard]] const Segment* first_dated() const;
+    [[nodiscard]] const Segment* first_born(UtcTime after = UtcTime::min()) const;
     [[nodiscard]] const Segment* last_until(UtcTime time) const;
+    [[nodiscard]] const Segment* starting_at(LogPosition position) const;
     /// The last that starts below this position.
     [[nodiscard]] const Segment* last_below(LogPosition position) const;
     [[nodiscard]] const Segment* newest_with(const Holdings& wanted, UtcTime no_later) const;
@@ -63,6 +66,7 @@ public:
 private:
     std::map<std::pair<UtcTime, LogPosition>, Segment> segments_;
     std::map<LogPosition, const Segment*> by_position_;
+    std::map<std::pair<UtcTime, LogPosition>, const Segment*> by_birth_;
     std::uint64_t bytes_ = 0;
     Duration most_ahead_{};  ///< No row's time is further after its segment's date.
 };

@@ -29,6 +29,8 @@ struct StoreWrite {
     Notes notes;                      ///< Each replaces the note of its name; an empty one removes it.
     LogPosition trim_from = 0;        ///< Entries from here to just before `trim_to` are no longer wanted.
     LogPosition trim_to = 0;
+    /// The room that the store should hold for later entries, so that no other program can take it.
+    std::uint64_t reserve = 0;
 };
 
 struct StoreRead {
@@ -57,8 +59,11 @@ public:
 
     /// It should not grow, and has little room left within itself, so the oldest entries have to go.
     [[nodiscard]] virtual bool short_of_room() const { return false; }
-    /// It is so far from that, that what went for room may come back.
+    /// It is so far from that, that what went for room may come back: it may grow, or has half of its reserve.
     [[nodiscard]] virtual bool has_room_to_spare() const { return !short_of_room(); }
+    /// Damage has made it give up every entry before this position, but not its notes. This rises only with a write
+    /// that fails, and outlasts a restart.
+    [[nodiscard]] virtual LogPosition emptied_to() const { return 0; }
 };
 
 class StoreHost {

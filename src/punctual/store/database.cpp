@@ -62,10 +62,22 @@ bool Database::allot(File file, std::uint64_t bytes, int step) {
     const int which = file == File::database ? SQLITE_FCNTL_FILE_POINTER : SQLITE_FCNTL_JOURNAL_POINTER;
     sqlite3_file_control(handle(), "main", which, static_cast<void*>(&opened));
     if (opened == nullptr || opened->pMethods == nullptr) return false;
-    // The hint is ignored without a chunk size, which also keeps a checkpoint from cutting off what is allotted.
+    // The hint is ignored without a chunk size.
     auto size = static_cast<sqlite3_int64>(bytes);
     return opened->pMethods->xFileControl(opened, SQLITE_FCNTL_CHUNK_SIZE, &step) == SQLITE_OK &&
            opened->pMethods->xFileControl(opened, SQLITE_FCNTL_SIZE_HINT, &size) == SQLITE_OK;
+}
+
+void Database::never_shrink() {
+    sqlite3_file* opened = nullptr;
+    sqlite3_file_control(handle(), "main", SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&opened));
+    // SQLite has no setting for this, so the file gets a copy of its methods that lacks the one.
+    static const sqlite3_io_methods methods = [&] {
+        sqlite3_io_methods copy = *opened->pMethods;
+        copy.xTruncate = [](sqlite3_file* /*file*/, sqlite3_int64 /*size*/) { return SQLITE_OK; };
+        return copy;
+    }();
+    opened->pMethods = &methods;
 }
 
 void Database::checkpoint() noexcept { sqlite3_wal_checkpoint(handle(), nullptr); }

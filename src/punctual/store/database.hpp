@@ -39,6 +39,8 @@ public:
     void roll_back() noexcept;
     /// Has the file system allot that many bytes to the file now, in steps of `step`. False if it won't.
     [[nodiscard]] bool allot(File file, std::uint64_t bytes, int step);
+    /// From now on no checkpoint cuts the database's file, which would free the blocks reserved beyond its end.
+    void never_shrink();
     /// Copies the write-ahead log into the database, so that the next transaction writes it from its start.
     void checkpoint() noexcept;
     /// Replaces all of `to` with the pages of one instant. Unlike VACUUM, it is not stopped by damage in them.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -15,6 +16,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int step_bytes = 1 << 20;
+// The reserve grows by this with each commit, so that no commit waits long for the file system.
+constexpr std::uint64_t reserve_step_bytes = 4 << 20;
 // SQLite checkpoints at 1,000 pages, which with their headers are 4.1 MB. The rest is for the commit that passes that.
 constexpr std::uint64_t log_bytes = 5 << 20;
 // Two segments of the log: one may be written while the trim of another is being planned.
@@ -32,13 +35,16 @@ fs::path second_name(const fs::path& file) { return file.parent_path() / opening
 
 }  // namespace
 
-Room::Room(sql::Database& database, fs::path file)
+Room::Room(sql::Database& database, fs::path file, net::Descriptor& blocks)
     : database_(database),
       file_(std::move(file)),
+      blocks_(blocks),
       pages_(database, "PRAGMA page_count"),
       free_pages_(database, "PRAGMA freelist_count"),
       page_bytes_(sql::Statement(database, "PRAGMA page_size").number()) {
     pages_.run();  // The first read opens the write-ahead log.
+    blocks = net::open_file(file_, O_RDWR);
+    database_.never_shrink();
     allot_log();
     // A long read in another program makes the log grow. This gives the room back when the read has ended.
     database_.execute(fmt::format("PRAGMA journal_size_limit = {}", log_bytes));
@@ -56,22 +62,33 @@ void Room::allot_log() {
     }
 }
 
-void Room::secure() {
+std::uint64_t Room::allotted() const {
+    struct stat status {};
+    if (fstat(blocks_.number(), &status) != 0) throw std::system_error(errno, std::generic_category(), file_.string());
+    // A few of the blocks may be the file system's own.
+    return std::max(status.st_size, status.st_blocks * S_BLKSIZE / step_bytes * step_bytes);
+}
+
+void Room::secure(std::uint64_t reserve) {
     const std::uint64_t size = pages_.number() * page_bytes_;
     const std::uint64_t used = size - std::min(size, free_pages_.number() * page_bytes_);
-    const bool fits = database_.allot(sql::Database::File::database, size, step_bytes) || file_size(file_) >= size;
+    if (size > allotted()) std::ignore = database_.allot(sql::Database::File::database, size, step_bytes);
     allot_log();
-    const std::uint64_t allotted = file_size(file_);
-    spare_ = fits && (allotted >= used + 4 * least_unused_bytes || may_grow(allotted));
-    short_ = !fits || (!spare_ && allotted < used + least_unused_bytes);
+    const std::uint64_t held = allotted();
+    const bool fits = size <= held;
+    // Beyond the file's end, so that no copy of the store has them. If it fails, the next commit tries again.
+    if (held < used + reserve && may_grow(held + reserve_step_bytes, reserve_step_bytes))
+        std::ignore = fallocate(blocks_.number(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(held), reserve_step_bytes);
+    spare_ = fits && (held >= used + reserve / 2 + 4 * least_unused_bytes || may_grow(held, step_bytes));
+    short_ = !fits || (!spare_ && held < used + least_unused_bytes);
     // While a reader holds up the log, deleting rows only makes that longer.
     if (short_ && file_size(log_of(file_)) > 2 * log_bytes) short_ = false;
     if (!fits) throw std::runtime_error(fmt::format("{}: the disk is full", file_.string()));
 }
 
 // A small store leaves only as much free as it takes, so that it keeps some history on a small or crowded disk.
-bool Room::may_grow(std::uint64_t size) const {
-    return fs::space(file_).available >= step_bytes + std::min(size, most_left_free_bytes);
+bool Room::may_grow(std::uint64_t size, std::uint64_t step) const {
+    return fs::space(file_).available >= step + std::min(size, most_left_free_bytes);
 }
 
 KeptLog::KeptLog(fs::path file) : file_(std::move(file)) {
@@ -104,8 +121,9 @@ void empty_log(const fs::path& file) {
     const KeptLog kept(file);
     try {
         // With an exclusive lock SQLite needs no shared memory, and the last connection checkpoints as it closes.
-        sql::Database(file, sql::Database::Access::write)
-            .execute("PRAGMA locking_mode = EXCLUSIVE; PRAGMA synchronous = EXTRA; PRAGMA schema_version");
+        sql::Database database(file, sql::Database::Access::write);
+        database.execute("PRAGMA locking_mode = EXCLUSIVE; PRAGMA synchronous = EXTRA; PRAGMA schema_version");
+        database.never_shrink();
     } catch (const std::runtime_error&) {
         return;  // The next try to open it says what is wrong.
     }

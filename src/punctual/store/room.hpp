@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "punctual/net/files.hpp"
 #include "punctual/store/database.hpp"
 
 // Keeps a store working on a full disk. To delete rows SQLite needs room in its write-ahead log, and that log can be
@@ -11,21 +12,26 @@ namespace punctual {
 
 class Room {
 public:
-    Room(sql::Database& database, std::filesystem::path file);
+    /// It opens the file a second time, as `blocks`. That must outlive the database: closing it drops SQLite's locks.
+    Room(sql::Database& database, std::filesystem::path file, net::Descriptor& blocks);
 
-    /// Just before a commit: has the database's new pages allotted. Throws std::runtime_error if the disk is full.
-    void secure();
+    /// Just before a commit: has the database's new pages allotted, and by degrees `reserve` bytes more, as far as the
+    /// disk can spare them. Throws std::runtime_error if the pages don't fit.
+    void secure(std::uint64_t reserve);
     /// Whether the file has little unused room, and the disk too little for it to grow.
     [[nodiscard]] bool is_short() const { return short_; }
-    /// Whether it can take a few segments more before it is.
+    /// Whether it can take half of the reserve and a few segments more before it is.
     [[nodiscard]] bool has_spare() const { return spare_; }
 
 private:
     void allot_log();
-    [[nodiscard]] bool may_grow(std::uint64_t size) const;
+    /// The file's bytes, and the blocks that it has beyond its end.
+    [[nodiscard]] std::uint64_t allotted() const;
+    [[nodiscard]] bool may_grow(std::uint64_t size, std::uint64_t step) const;
 
     sql::Database& database_;
     std::filesystem::path file_;
+    const net::Descriptor& blocks_;
     sql::Statement pages_;
     sql::Statement free_pages_;
     std::uint64_t page_bytes_;

@@ -25,6 +25,7 @@ constexpr std::size_t listing_page_bytes = 1 << 20;
 constexpr int most_opening_misses = 4;
 constexpr const char* file_name = "store.sqlite";
 constexpr const char* probe_name = "probe";
+constexpr const char* emptied_note = "emptied-to";
 // The log first: one that was left beside a different database would be played into it.
 constexpr std::array file_endings{"-wal", "-shm", "-journal", ""};
 
@@ -114,7 +115,8 @@ struct Failure {
 struct DiskWriter::Connection {
     enum class Chores : std::uint8_t { none, trim, trim_and_index };
 
-    explicit Connection(const fs::path& folder) : database(open_for_writing(folder)), room(database, file_in(folder)) {}
+    explicit Connection(const fs::path& folder)
+        : database(open_for_writing(folder)), room(database, file_in(folder), blocks) {}
 
     /// One transaction. The chores are the trim and the index, which touch old pages.
     std::optional<Failure> attempt(const StoreWrite& write, Chores chores) {
@@ -137,7 +139,7 @@ struct DiskWriter::Connection {
                 }
             }
             if (chores == Chores::trim_and_index) index.write_some();
-            room.secure();
+            room.secure(write.reserve);
             commit.run();
         } catch (const std::runtime_error& error) {
             database.roll_back();
@@ -159,6 +161,7 @@ struct DiskWriter::Connection {
         return std::nullopt;
     }
 
+    net::Descriptor blocks;
     sql::Database database;
     Room room;
     sql::Statement begin{database, "BEGIN IMMEDIATE"};
@@ -239,13 +242,18 @@ bool DiskWriter::short_of_room() const { return !spoilt_ && connection_->room.is
 
 bool DiskWriter::has_room_to_spare() const { return spoilt_ || connection_->room.has_spare(); }
 
+LogPosition DiskWriter::emptied_to() const {
+    return find_note<LogPosition>(spoilt_ ? spoilt_->notes : connection_->notes, emptied_note).value_or(0);
+}
+
 void DiskWriter::replace() {
     connection_.reset();
     if (!moved_) set_aside_ = set_damaged_store_aside(folder_);
     moved_ = true;
+    StoreContents& kept = spoilt_.value();
+    kept.notes[emptied_note] = to_note(kept.end);
     auto fresh = std::make_unique<Connection>(folder_);
     // An entry that holds nothing marks where the log ends.
-    const StoreContents& kept = spoilt_.value();
     Buffer mark = blank_record();
     seal_record(mark);
     fresh->end = std::max<LogPosition>(kept.end, 1) - 1;

@@ -27,6 +27,7 @@ public:
     /// As in `Store`, after the last write.
     [[nodiscard]] bool short_of_room() const;
     [[nodiscard]] bool has_room_to_spare() const;
+    [[nodiscard]] LogPosition emptied_to() const;
 
     /// Whether damage is in the way of new entries or notes. Every write then fails until `replace` has worked.
     [[nodiscard]] bool spoilt() const { return spoilt_.has_value(); }

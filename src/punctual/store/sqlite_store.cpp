@@ -17,7 +17,8 @@ struct SqliteStore::Parts {
           writer(folder),
           owed(opening ? opening(writer) : Notes{}),
           reader(folder),
-          set_aside(writer.set_aside()) {}
+          set_aside(writer.set_aside()),
+          emptied_to(writer.emptied_to()) {}
 
     std::optional<std::string> write(StoreWrite& write) {
         write.notes.insert(owed.begin(), owed.end());
@@ -37,6 +38,7 @@ struct SqliteStore::Parts {
         write_failed = error.has_value();
         short_of_room = writer.short_of_room();
         room_to_spare = writer.has_room_to_spare();
+        emptied_to = writer.emptied_to();
         return error;
     }
 
@@ -61,6 +63,7 @@ struct SqliteStore::Parts {
     std::atomic<bool> write_failed = false;
     std::atomic<bool> short_of_room = false;
     std::atomic<bool> room_to_spare = true;
+    std::atomic<LogPosition> emptied_to;
     std::atomic<Duration> sync_delay{};
     // Last, so that they are joined before anything that they use goes.
     asio::thread_pool writing{1};
@@ -117,6 +120,8 @@ void SqliteStore::set_sync_delay(Duration least) {
 bool SqliteStore::short_of_room() const { return parts_ && parts_->short_of_room; }
 
 bool SqliteStore::has_room_to_spare() const { return parts_ && parts_->room_to_spare; }
+
+LogPosition SqliteStore::emptied_to() const { return parts_ ? parts_->emptied_to.load() : 0; }
 
 std::optional<std::filesystem::path> SqliteStore::take_set_aside() {
     if (!parts_) return std::nullopt;

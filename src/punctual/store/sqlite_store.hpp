@@ -31,6 +31,7 @@ public:
     void read(const StoreRead& read) override;
     [[nodiscard]] bool short_of_room() const override;
     [[nodiscard]] bool has_room_to_spare() const override;
+    [[nodiscard]] LogPosition emptied_to() const override;
 
     /// Ready when every read and write so far has ended, and true unless the last write failed. Not after `close`.
     [[nodiscard]] std::future<bool> probe();

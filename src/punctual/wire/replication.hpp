@@ -69,9 +69,12 @@ struct Want {
 };
 
 struct Page {
-    std::vector<Batch> batches;  ///< Empty if the sender has none of them any more.
-    std::optional<UtcTime> reached;
-    static auto fields(auto& self) { return std::tie(self.batches, self.reached); }
+    std::vector<Batch> batches;      ///< Empty if the sender has none of them any more.
+    std::optional<UtcTime> reached;  ///< The date of the sender's segment.
+    /// That segment's birth, and the present, by the clock that ages the sender's rows.
+    std::optional<UtcTime> birth;
+    std::optional<UtcTime> age_clock;
+    static auto fields(auto& self) { return std::tie(self.batches, self.reached, self.birth, self.age_clock); }
 };
 
 /// Where flows' serials stand, for a gateway that has yet to hear them. The checkpoints have no state.
