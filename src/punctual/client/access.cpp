@@ -85,7 +85,7 @@ void require_command_right(const Access& access) {
 void require_change_right(const net::Identity& identity) {
     if (identity.rights == net::Rights::commander) return;
     throw BadInput(
-        fmt::format("{} may not change the plant: `punctual credential NAME --change` makes a client that may",
+        fmt::format("{} may not change the plant: `punctual credential NAME --command` makes a client that may",
                     shown(identity.name)));
 }
 
