@@ -42,8 +42,12 @@ TEST(CommandRation, ThinsOnlyHeavyValvesThatHaveBeenGivenUp) {
     EXPECT_THAT(shares({.period = 100ms}, {.kind = Kind::spare_command}), Each(1));
 }
 
+TEST(CommandRation, PassesAllToValvesThatLackOnlySomeReceipts) {
+    EXPECT_THAT(shares({.period = 100ms}, {.kind = Kind::spare_command, .whole_serial = true}), Each(1));
+}
+
 TEST(CommandRation, LetsValvesThatDoNotAnswerShareTheTrickle) {
-    EXPECT_THAT(shares({.period = 100ms}, {.kind = Kind::spare_command, .whole_serial = true}),
+    EXPECT_THAT(shares({.period = 100ms}, {.kind = Kind::spare_command, .unanswered = true}),
                 Each(AllOf(Gt(0.2), Lt(0.6))));
 }
 

@@ -27,5 +27,19 @@ TEST_F(ShedFlows, ReturnOnceAnAlarmIsOver) {
     EXPECT_GT(arrived(lesser, 60s, 70s), 0.8);
 }
 
+TEST_F(ShedFlows, ValvesWithSpentBudgetsGetAllTheirCommandsOnAnIdleMesh) {
+    two_gateways();
+    std::vector<FlowId> valves;
+    for (const double y : {-0.3, -0.1, 0.1, 0.3})
+        valves.push_back(flow(0.5, y, {.direction = Direction::down, .period = 100ms, .deadline = 250ms, .q = 0.99}));
+    for (const Duration at : {20s, 31s, 42s, 53s}) happens(at, 3s, event::Obstruct{{0, 1}, 150});
+    begin(103s);
+    end();
+    for (const FlowId valve : valves) {
+        EXPECT_EQ(status(valve).cause, Cause::budget_spent);
+        EXPECT_EQ(arrived(valve, 70s, 100s), 1);
+    }
+}
+
 }  // namespace
 }  // namespace punctual

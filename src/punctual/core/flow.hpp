@@ -22,7 +22,8 @@ struct Handling {
     bool promised = false;  ///< If not, it gives way to all other traffic.
     /// The valve's receipts are overdue, or it has given none lately. It is told the whole serial, and repeats them.
     bool in_doubt = true;
-    bool urgent = false;  ///< Its budget has no room for receipts that wait for company.
+    bool urgent = false;   ///< Its budget has no room for receipts that wait for company.
+    bool answers = false;  ///< One of the valve's last few commands has a receipt, even if others have none.
 };
 
 /// What a flow asks for. Its own device knows this, as do gateways and controllers; relays don't.

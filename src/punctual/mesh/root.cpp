@@ -61,6 +61,7 @@ public:
         Message command = make_message(spare ? Kind::spare_command : Kind::command, flow->spec, serial, payload,
                                        now + life, flow->key);
         command.whole_serial = handling.in_doubt;
+        command.unanswered = handling.in_doubt && !handling.answers;
         // A flow on trial gets air, but after the promised ones of its priority.
         if (!handling.promised && command.priority < lowest_priority) ++command.priority;
         command.urgent = handling.urgent;

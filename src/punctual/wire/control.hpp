@@ -80,7 +80,7 @@ struct Command {
     Handling handling;
     static auto fields(auto& self) {
         return std::tie(self.flow, self.serial, self.payload, self.expires, self.handling.promised,
-                        self.handling.in_doubt, self.handling.urgent);
+                        self.handling.in_doubt, self.handling.urgent, self.handling.answers);
     }
 };
 

@@ -102,11 +102,13 @@ void ValveFlow::dispatch(Sent command, bool in_charge) {
         // A valve on trial needs the service that it would get if admitted, or it could never prove itself under load.
         const bool served = admission().admitted() || on_trial();
         const bool urgent = served && pace().last() * (budget_left() - 1) < urgent_budget;
+        const bool answers =
+            sent.serial <= last_confirmed_ + outage_run || issued <= last_confirmed_issued_ + valve_memory;
         around().gateways.send(route->gateway->link, wire::Command{spec().id,
                                                                    sent.serial,
                                                                    sent.payload,
                                                                    route->gateway->clock.earliest_there(expires),
-                                                                   {served, in_doubt(sent), urgent}});
+                                                                   {served, in_doubt(sent), urgent, answers}});
     }
 }
 

@@ -23,10 +23,9 @@ bool CommandRation::admits(Instant now, const FlowSpec& valve, Message& command)
     const bool heavy = air_of(valve.payload_bytes) > scaled(valve.period, most_for_a_trial_in_rank);
     command.tenure = heavy ? Tenure::heavy_newcomer : Tenure::newcomer;
     const bool may_be_admitted = !command.is_spare() && miss_budget(valve.q) > 0;
-    // A controller sends whole serials while receipts are missing.
-    const bool is_answering = !command.whole_serial;
+    // A missing receipt does not show that the valve has stopped answering: the ration may have shed that command.
     return (may_be_admitted && has_turn_on_trial(now, valve, rank_of(command))) ||
-           trickles(now, valve, is_answering || may_be_admitted);
+           trickles(now, valve, !command.unanswered || may_be_admitted);
 }
 
 bool CommandRation::has_turn_on_trial(Instant now, const FlowSpec& valve, FlowRank rank) {

@@ -71,6 +71,7 @@ struct Message {
     bool brief = false;         ///< A reading with little of its serial.
     bool merged = false;        ///< In this frame, its tag is only part of the frame's `merged_tag`.
     bool on_trial = false;      ///< A command of a valve that is not admitted. Only its gateway knows.
+    bool unanswered = false;    ///< A command of a valve that has stopped sending receipts. Likewise.
     /// A node on its way has found its own hop bad. Any relay may say so, since no promise can be gained by it.
     std::optional<Address> weak_hop;
     FlowId flow{};
