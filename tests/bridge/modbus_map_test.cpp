@@ -76,6 +76,9 @@ TEST_F(UserMap, NamesTheLineAndCauseOfEachMistake) {
         {"PT,,,input,65535,float,0", "its 2 registers go past the last address"},
         {"PT,,,input,2.5,int16,0", "address is 2.5, but must be a whole number"},
         {"PT,,,holding,40001,int16,0", "with a table, address 40001 could be a reference number or count from 0"},
+        {"FT,empty,,coil,00002,,0",
+         "with a table, address 00002 could be a reference number or count from 0; leave the table empty for the "
+         "first, or write 2 for the second"},
         {"PT,,,,7,int16,0", "address \"7\" is no reference number"},
         {"PT,,,input,2,,0", "type is empty, but this register takes one of"},
         {"PT,,,coil,0,,0", "a bit can't hold this value, whose type is float"},
@@ -94,7 +97,8 @@ TEST_F(UserMap, NamesTheLineAndCauseOfEachMistake) {
         EXPECT_THAT(mistakes, testing::Not(HasSubstr("\n")));
     }
     EXPECT_THAT(mistakes_in("flow,address\n"), HasSubstr("map.csv: has no rows"));
-    EXPECT_THAT(mistakes_in("flow,address,Scael\n"), HasSubstr("map.csv:1: unknown column"));
+    for (const std::string slip : {"Scael", "unitid", "uint_id"})
+        EXPECT_THAT(mistakes_in("flow,address," + slip), HasSubstr("map.csv:1: unknown column"));
 }
 
 TEST_F(UserMap, ScalesAndRoundsAndNeverWraps) {
@@ -197,6 +201,33 @@ TEST_F(UserMap, IsNotNeededForTheDefaultOneWhichHasTheBitsOfNanForNoInteger) {
     plant.change_meter({{"huge", ValueType::float64}});
     plant.deliver(meter, {1e300});
     EXPECT_THAT(read(Table::holding, place_of(meter).address, 3), ElementsAre(0x7f7f, 0xffff, number(Quality::fault)));
+}
+
+TEST_F(UserMap, LosesNoRowThatHasNoType) {
+    const std::string head = "flow,shows,address,type,note\n";
+    EXPECT_THAT(mistakes_in("CV,good,10001\n" + head + "PT,good,10002\n"), HasSubstr("map.csv:1: this row is above"));
+    EXPECT_THAT(mistakes_in(head + "PT,good,10001,,\"\nFT,good,10002,,\"\n"), HasSubstr("map.csv:2: a quote"));
+    EXPECT_EQ(mistakes_in("Serial card,3\n" + head + "PT,good,10002\n"), "");
+}
+
+TEST_F(UserMap, ACoilLosesAValveThatIsNoLongerABool) {
+    plant.listed.instruments.listed[1].variables = {{"value", ValueType::boolean}};
+    serve("flow,table,address,substitute\nCV,coil,0,0\n");
+    plant.listed.instruments.listed[1].variables = {{"value", ValueType::float32}};
+    plant.change_meter({{"total", ValueType::uint32}});
+    const std::array<std::uint16_t, 1> on{1};
+    EXPECT_EQ(bank->write({1, 0, Table::coil}, on, {plant.time, plant.time, 1}), Refusal::illegal_address);
+    EXPECT_THAT(plant.commands, IsEmpty());
+    EXPECT_THAT(lost_lines, ElementsAre(2));
+}
+
+TEST_F(UserMap, AFloatRegisterReachesTheLimitsOfADouble) {
+    plant.listed.ranges = {{control_valve, {0.7F, 1.1F}}};
+    serve("flow,address,type,substitute\nCV,40001,float,0\n");
+    EXPECT_EQ(write(0, {0x3f33, 0x3333}), Refusal::none);
+    EXPECT_EQ(write(0, {0x3f8c, 0xcccd}), Refusal::none);
+    EXPECT_EQ(write(0, {0x3f8c, 0xccce}), Refusal::device_failure);
+    EXPECT_THAT(plant.commands, ElementsAre("0.7", "1.1"));
 }
 
 }  // namespace

@@ -37,10 +37,8 @@ TEST_F(InstrumentColumns, GiveAFlowItsValuesAndRoomForThem) {
 
 TEST_F(InstrumentColumns, AnOlderListsOwnColumnsAreNoMistake) {
     valve("Valve,Value,Unit,Watchdog,Fail safe,Units,Description,Description",
-          "globe,3,21,yes,FC,\xb0"
-          "C," +
-              std::string(300, 'x') + ",more");
-    EXPECT_EQ(to_text(format().variables()), "float[\uFFFDC]");
+          "globe,3,21,yes,FC,°C," + std::string(300, 'x') + ",more");
+    EXPECT_EQ(to_text(format().variables()), "float[°C]");
     EXPECT_EQ(format().instrument().description, std::string(200, 'x') + "...");
     EXPECT_EQ(format().flow().payload_bytes, 5);
     EXPECT_EQ(format().watchdog(), 850ms);
@@ -69,6 +67,9 @@ TEST_F(InstrumentColumns, EachMistakeHasItsLineAndCause) {
         {"values,fail_safe_value", "a:bool b:bool,on", "takes 2 values"},
         {"max,fail_safe_value", "100,101", "101 is over its max of 100"},
         {"max,fail_safe_value", "100,100%", "could be 1 or 100"},
+        {"max", "100%", "max is \"100%\", which could be 1 or 100"},
+        {"units", "\xb0\x43", "is not UTF-8"},
+        {"description", "K\xfchler", "is not UTF-8"},
         {"fail_safe_value", "FC", "\"FC\", which is not a number"},
         {"watchdog_ms", "349", "which is 350"}};
     for (const auto& [headings, cells, cause] : cases) {
@@ -92,6 +93,50 @@ TEST_F(InstrumentColumns, KeepToTheirFlowWhenItIsNumberedSavedAndChanged) {
     valve("values", "int32");
     EXPECT_THAT(mistakes_of([&] { renumber(load_plant(folder).directory, second); }),
                 ElementsAre(StartsWith("flows.csv: flow \"XV\" has run with the values \"float[%]\" in 5 bytes")));
+}
+
+TEST_F(InstrumentColumns, AMisspeltHeadingIsAMistakeThoughItIsTheFirstOfThem) {
+    const std::vector<std::array<std::string, 3>> cases{{"failsafe_value", "100", "fail_safe_value"},
+                                                        {"FailSafeValue", "100", "fail_safe_value"},
+                                                        {"fail_safe_values", "shut", "fail_safe_value"},
+                                                        {"Fail safe", "off", "fail_safe_value"},
+                                                        {"Failsafe", "0", "fail_safe_value"},
+                                                        {"WatchdogMs", "800", "watchdog_ms"},
+                                                        {"wachdog_ms", "800", "watchdog_ms"},
+                                                        {"valeus", "bool", "values"},
+                                                        {"Value", "a:Int32", "values"},
+                                                        {"untis", "bar", "units"},
+                                                        {"Loop No.", "7", "loop"},
+                                                        {"Period min (ms)", "50", "min_period_ms"}};
+    for (const auto& [heading, cell, meant] : cases) {
+        valve(heading, cell);
+        EXPECT_THAT(mistakes(), ElementsAre(AllOf(StartsWith("flows.csv:1: "), HasSubstr("mean \"" + meant + '"'))))
+            << heading;
+    }
+}
+
+TEST_F(InstrumentColumns, AValvesLimitUnderAnUnknownHeadingIsAMistake) {
+    for (const std::string heading : {"Max torr", "Upper limit", "Range max", "HighLimit"}) {
+        valve(heading, "80");
+        EXPECT_THAT(mistakes(), ElementsAre(HasSubstr("mean \"max\"? If the column is your own, add an empty one")))
+            << heading;
+        valve(heading + ",max", "80,");
+        EXPECT_THAT(mistakes(), ElementsAre());
+        valve(heading, "80", "up");
+        EXPECT_THAT(mistakes(), ElementsAre());
+    }
+    valve("Max age,Min SNR,Max pressure rating", "5,12,40");
+    EXPECT_THAT(mistakes(), ElementsAre());
+}
+
+TEST_F(InstrumentColumns, FailSafeValuesSettleTheDecimalMark) {
+    for (const std::string other : {"float,\"0,500\"", "a:bool b:float,\"off 0,500\""}) {
+        write("flows.csv",
+              "flow,device,direction,period_ms,deadline_ms,q,values,fail_safe_value\n"
+              "A,PV-1,down,250,100,99%,float,\"1,125\"\nB,PV-1,down,250,100,99%," +
+                  other);
+        EXPECT_THAT(format().instrument().fail_safe, ElementsAre(1.125));
+    }
 }
 
 }  // namespace

@@ -58,13 +58,13 @@ std::optional<RegisterPlace> read_place(const Sheet::Row& row) {
     }
     const auto table = row.choice("table", table_names);
     if (!table) return std::nullopt;
-    // A reference number of six digits, or with a zero in front, can't be meant as anything else.
     if (reference && number(reference->table) == *table) {
-        if (text.size() == 6 || text[0] == '0') return reference;
+        const int from_zero = std::stoi(std::string(text));
+        if (from_zero >= registers_per_unit) return reference;
         row.place().blame(fmt::format(
-            "with a table, address {0} could be a reference number or count from 0; leave the table empty for the "
-            "first, or write {1}{2} for the second",
-            text, text[0], std::stoi(std::string(text)) + 1));
+            "with a table, address {} could be a reference number or count from 0; leave the table empty for the "
+            "first, or write {} for the second",
+            text, text[0] == '0' ? fmt::to_string(from_zero) : fmt::format("{}{}", text[0], from_zero + 1)));
         return std::nullopt;
     }
     const auto address = row.whole("address", {0, registers_per_unit - 1});
@@ -147,16 +147,18 @@ void check_unused_columns(const Sheet::Row& row, const Point& point) {
 
 }  // namespace
 
-Sheet::Layout map_columns() {
+Sheet::Layout map_columns(const NameIndex& flows) {
     Sheet::Layout layout{
         .required = {"flow", "address"},
         .optional = {"table", "value", "shows", "type", "scale", "offset", "raw_low", "raw_high", "word_order",
-                     "substitute"},
+                     "substitute", "unit_id"},
         .numeric = {"address", "scale", "offset", "raw_low", "raw_high", "eu_low", "eu_high", "substitute"},
         .most_rows = most_rows,
-        .short_optional = {"unit_id", "eu_low", "eu_high"},
-        .keyword_column = "type",
-        .keywords = type_names()};
+        .short_optional = {"eu_low", "eu_high"},
+        .keyword_column = "flow",
+        .is_keyword = [&flows](std::string_view word) {
+            return flows.find(word) || std::ranges::count(type_names(), word) > 0;
+        }};
     for (const auto& [column, instead] : foreign_columns) layout.short_optional.push_back(column);
     return layout;
 }

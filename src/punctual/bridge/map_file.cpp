@@ -17,7 +17,7 @@ public:
     }
 
     std::vector<MapRow> read(const ModbusOptions& options) {
-        const Sheet sheet(file_, map_columns(), mistakes_);
+        const Sheet sheet(file_, map_columns(names_), mistakes_);
         for (const Sheet::Row& row : sheet.rows()) add(row, options.low_word_first);
         // A row that is missing for its own mistake would have the others blamed too.
         mistakes_.throw_if_any();
@@ -66,7 +66,7 @@ private:
         row.point.variable = *place;
         if (!row.value.empty()) row.value = variables[*place].name;
         const ValueType type = variables[*place].type;
-        if (has_bits(row.point.place.table) && type != ValueType::boolean)
+        if (!can_hold(row.point.place.table, type))
             blame(row, fmt::format("a bit can't hold this value, whose type is {}", traits_of(type).name));
     }
 

@@ -4,6 +4,8 @@
 #include <boost/endian/conversion.hpp>
 #include <cmath>
 
+#include "punctual/values/payload_format.hpp"
+
 namespace punctual::bridge {
 namespace {
 
@@ -48,9 +50,12 @@ std::optional<double> Encoding::value_in(std::span<const std::uint16_t> words) c
     if (type == ValueType::boolean) return words[0];
     WordBytes bytes{};
     for (int i = 0; i < width(); ++i) boost::endian::store_big_u16(&bytes.at(byte_place(*this, i)), words[i]);
-    const double held = traits_of(type).load(bytes.data());
+    double held = traits_of(type).load(bytes.data());
     const int kind = type == ValueType::float32 ? std::fpclassify(static_cast<float>(held)) : std::fpclassify(held);
     if (kind == FP_SUBNORMAL) return std::nullopt;
+    // A client that writes the float nearest to 99.9 means 99.9. What could be a 32-bit integer stays as it is.
+    if (held != std::floor(held) || std::abs(held) > traits_of(ValueType::uint32).most)
+        held = shortest_decimal(type, held);
     return scale == 1 && offset == 0 ? held : decimal_sum(held * scale, offset);
 }
 

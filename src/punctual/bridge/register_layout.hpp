@@ -10,6 +10,7 @@ inline constexpr int registers_per_unit = 1 << 16;
 enum class Table : std::uint8_t { coil, discrete, input, holding };
 
 constexpr bool has_bits(Table table) { return table == Table::coil || table == Table::discrete; }
+constexpr bool can_hold(Table table, ValueType type) { return !has_bits(table) || type == ValueType::boolean; }
 constexpr bool is_writable(Table table) { return table == Table::coil || table == Table::holding; }
 /// Over TCP, both 0 and 255 mean the server itself.
 constexpr int meant_unit(int unit) { return unit == 0 || unit == 255 ? 1 : unit; }

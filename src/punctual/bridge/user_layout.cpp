@@ -33,7 +33,9 @@ void UserLayout::follow(const Directory& directory) {
             std::optional<std::size_t> variable = 0;
             if (point.shows == Shows::value) {
                 value_rows_.emplace(flow, i);
-                variable = find_value(formats.at(flow).variables(), rows_[i].value);
+                const std::vector<Variable>& variables = formats.at(flow).variables();
+                variable = find_value(variables, rows_[i].value);
+                if (variable && !can_hold(point.place.table, variables[*variable].type)) variable.reset();
             }
             if (variable) point.flow = flow;
             point.variable = variable.value_or(0);

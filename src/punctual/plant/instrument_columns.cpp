@@ -2,12 +2,11 @@
 
 #include <fmt/format.h>
 
-#include <boost/algorithm/string/classification.hpp>
-#include <boost/algorithm/string/split.hpp>
 #include <boost/algorithm/string/trim_all.hpp>
 #include <nlohmann/json.hpp>
 #include <regex>
 
+#include "punctual/plant/sheet_number.hpp"
 #include "punctual/values/payload_format.hpp"
 
 namespace punctual {
@@ -19,20 +18,22 @@ constexpr std::size_t most_description_bytes = 200;
 constexpr std::size_t most_values_bytes = 2000;
 constexpr std::size_t most_bytes_in_all = 3'000'000;
 
-/// One line of UTF-8. Lists had `units` and `description` as columns of their own before Punctual read them, and those
-/// still load: only a row with `values` is blamed for text that has to be cut or marked as unreadable.
+/// One line of UTF-8. Lists had `units` and `description` as columns of their own before Punctual read them, so text
+/// that is too long is cut, with dots to show it, unless its row has `values`.
 std::string label(const Sheet::Row& row, std::string_view column, std::string_view cell, std::size_t most_bytes) {
     std::string line(cell);
     const auto is_control = [](unsigned char byte) { return std::iscntrl(byte) != 0; };
     std::ranges::replace_if(line, is_control, ' ');
     boost::trim_all(line);
-    const nlohmann::json cut = line.size() > most_bytes ? line.substr(0, most_bytes) + "..." : line;
-    std::string text = nlohmann::json::parse(cut.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
-    if (text == line || row.text("values").empty()) return text;
-    row.place().blame(line.size() > most_bytes
-                          ? fmt::format("{} {} is longer than {} bytes", column, shown(line), most_bytes)
-                          : fmt::format("{} {} is not UTF-8; save the file as \"CSV UTF-8\"", column, shown(line)));
-    return text;
+    const auto as_utf8 = [](const nlohmann::json& text) -> std::string {
+        return nlohmann::json::parse(text.dump(-1, ' ', false, nlohmann::json::error_handler_t::ignore));
+    };
+    if (as_utf8(line) != line)
+        row.place().blame(fmt::format("{} {} is not UTF-8; save the file as \"CSV UTF-8\"", column, shown(line)));
+    if (line.size() <= most_bytes) return line;
+    if (!row.text("values").empty())
+        row.place().blame(fmt::format("{} {} is longer than {} bytes", column, shown(line), most_bytes));
+    return as_utf8(line.substr(0, most_bytes)) + "...";
 }
 
 ValueType read_type(const Place& place, const std::string& word) {
@@ -99,25 +100,26 @@ Duration read_watchdog(const Sheet::Row& row, const FlowSpec& flow) {
     return from_ms(ms.value_or(0));
 }
 
+/// To a spreadsheet 100% is 1, which would all but shut a valve that is meant to be open.
+void refuse_percentage(const Sheet::Row& row, std::string_view column, std::string_view word, double value) {
+    if (!word.ends_with('%') || value == 0) return;
+    row.place().blame(fmt::format("{} is {}, which could be {} or {:g}; write it as one of these", column, shown(word),
+                                  value, 100 * value));
+}
+
 std::vector<double> read_fail_safe(const Sheet::Row& row, const PayloadFormat& format) {
     constexpr std::string_view column = "fail_safe_value";
     const std::string cell(row.text(column));
     if (cell.empty()) return {};
     // A lone number may have spaces between its thousands.
-    std::vector<std::string> words{cell};
-    if (format.variables().size() > 1) boost::split(words, cell, boost::is_any_of(" ;\r\n"), boost::token_compress_on);
+    const std::vector<std::string> words = format.variables().size() > 1 ? number_words(cell) : std::vector{cell};
     std::vector<double> numbers;
-    for (std::string& word : words) {
-        if (words.size() > 1 && word.ends_with(',')) word.pop_back();
+    for (const std::string& word : words) {
         const std::size_t place = std::min(numbers.size(), format.variables().size() - 1);
         const bool is_word = format.variables()[place].type == ValueType::boolean && boolean_word(word);
         const std::optional<double> value = is_word ? boolean_word(word) : row.number_in(column, word);
         if (!value) return {};
-        // To a spreadsheet 100% is 1, which would all but shut a valve that is meant to fail open.
-        if (word.ends_with('%') && *value != 0 && format.range().max > 1) {
-            row.place().blame(fmt::format("{} is {}, which could be {} or {:g}; write it as one of these", column,
-                                          shown(word), *value, 100 * *value));
-        }
+        if (format.range().max > 1) refuse_percentage(row, column, word, *value);
         numbers.push_back(*value);
     }
     try {
@@ -130,8 +132,9 @@ std::vector<double> read_fail_safe(const Sheet::Row& row, const PayloadFormat& f
 
 /// `min` and `max` are kept as floats, which would move a limit that has more digits.
 void check_limits(const Sheet::Row& row, ValueType type, const ValueRange& range) {
-    if (type == ValueType::float32) return;
     for (const auto& [column, kept] : {std::pair("min", range.min), std::pair("max", range.max)}) {
+        refuse_percentage(row, column, row.text(column), shortest_decimal(ValueType::float32, kept));
+        if (type == ValueType::float32) continue;
         const double limit = type == ValueType::float64 ? shortest_decimal(ValueType::float32, kept) : kept;
         if (const auto given = row.number(column); given && *given != limit)
             row.place().blame(fmt::format("{} is {}, but must fit a 32-bit float, as {} does", column, *given, limit));

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "punctual/plant/instrument_columns.hpp"
+#include "punctual/plant/lookalike_columns.hpp"
 #include "punctual/plant/settings.hpp"
 #include "punctual/plant/sheet.hpp"
 
@@ -59,8 +60,13 @@ DeviceEntry read_device(const Sheet::Row& row) {
     return device;
 }
 
+auto one_of(std::span<const std::string_view> words) {
+    return [words](std::string_view word) { return std::ranges::count(words, word) > 0; };
+}
+
 Sheet::Layout device_layout(bool needs_positions) {
-    Sheet::Layout layout{{"device", "role"}, {"hardware"}, {"x_m", "y_m"}, limits::devices, {}, "role", role_names};
+    Sheet::Layout layout{{"device", "role"}, {"hardware"}, {"x_m", "y_m"}, limits::devices, {}, "role",
+                         one_of(role_names)};
     auto& columns = needs_positions ? layout.required : layout.optional;
     columns.insert(columns.end(), {"x_m", "y_m"});
     return layout;
@@ -184,17 +190,19 @@ Plant load_plant(const std::filesystem::path& folder, const std::vector<std::str
     UniqueNames device_names("device");
     read_devices(devices, device_names, plant);
 
-    const Sheet flows(folder / "flows.csv",
-                      {.required = {"flow", "device", "direction", "period_ms", "deadline_ms", "q"},
-                       .optional = {"min_period_ms", "priority", "payload_bytes", "loop"},
-                       .numeric = {"period_ms", "min_period_ms", "deadline_ms", "q", "min", "max"},
-                       .most_rows = limits::flows,
-                       .short_optional = {"min", "max"},
-                       .keyword_column = "direction",
-                       .keywords = direction_names,
-                       .newer = {"values", "watchdog_ms", "fail_safe_value"},
-                       .newer_labels = {"units", "description"}},
-                      mistakes);
+    const Sheet flows(
+        folder / "flows.csv",
+        {.required = {"flow", "device", "direction", "period_ms", "deadline_ms", "q"},
+         .optional = {"min_period_ms", "priority", "payload_bytes", "loop", "values", "watchdog_ms", "fail_safe_value",
+                      "units", "description"},
+         .numeric = {"period_ms", "min_period_ms", "deadline_ms", "q", "min", "max", "watchdog_ms", "fail_safe_value"},
+         .most_rows = limits::flows,
+         .short_optional = {"min", "max"},
+         .keyword_column = "direction",
+         .is_keyword = one_of(direction_names),
+         .lookalike = flows_lookalike,
+         .repeatable = {"description"}},
+        mistakes);
     read_flows(flows, devices.readable() ? &device_names.index() : nullptr, plant.directory);
     plant.load_limits = read_load_limits(folder, mistakes);
     if (plant.load_limits && !still_hold(*plant.load_limits, plant)) plant.load_limits.reset();

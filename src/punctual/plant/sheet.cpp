@@ -23,7 +23,8 @@ bool has(const std::vector<std::string_view>& names, std::string_view name) {
 
 // Units, and words that say nothing.
 constexpr std::string_view fillers =
-    " id name tag level val value limit out output size ms bytes eu pct percent bar bara barg mbar psi psia psig pa "
+    " id no nr number name tag level val value limit out output size ms bytes eu pct percent bar bara barg mbar psi "
+    "psia psig pa "
     "kpa mpa k deg degc degf c f a m ma v mv rpm hz g kg t l h hr s min mm cm gpm lpm ppm ppb lel cfm ntu sec ";
 
 // "Priority (0-255)", "Loop ID", "MaxValue" and "Max kg/h" may well mean priority, loop and max. "Max age" does not.
@@ -48,14 +49,17 @@ std::string stem_of(std::string_view heading) {
     return name;
 }
 
+std::string unknown_column(std::string_view name, std::string_view meant) {
+    return fmt::format("unknown column {}; did you mean {}?", shown(name), shown(meant));
+}
+
 // A title or a note may have a keyword too, but not the numbers that go with it.
 bool looks_like_row(const std::vector<std::string>& cells, const CsvRow& header, const Sheet::Layout& layout) {
     const auto is_keyword = [&](const std::string& cell) {
-        return std::ranges::count(layout.keywords, folded(boost::trim_copy_if(cell, boost::is_any_of(" \"\r\n")))) > 0;
+        return layout.is_keyword && layout.is_keyword(folded(boost::trim_copy_if(cell, boost::is_any_of(" \"\r\n"))));
     };
     const auto is_number = [](const std::string& cell) {
-        const std::string bare = boost::trim_copy_if(cell, boost::is_any_of(" \"\r\n"));
-        return parse_sheet_number(bare, '.') || parse_sheet_number(bare, ',');
+        return is_sheet_number(boost::trim_copy_if(cell, boost::is_any_of(" \"\r\n")));
     };
     const auto numbers = std::ranges::count_if(layout.numeric, [&](auto name) { return has(layout.required, name); });
     if (numbers > 0)
@@ -115,6 +119,7 @@ Sheet::Sheet(const std::filesystem::path& file, const Layout& layout, Mistakes& 
     read_header(header.row, layout);
     readable_ = columns_.contains(layout.required.front());
     read_rows(*text, header.separator, header.row, layout);
+    check_lookalikes(header.row.line);
     find_decimal_mark(layout, header.separator);
 }
 
@@ -123,28 +128,21 @@ void Sheet::read_header(const CsvRow& header, const Layout& layout) {
     std::vector<std::string_view> absent = layout.required;
     absent.insert(absent.end(), layout.optional.begin(), layout.optional.end());
     absent.insert(absent.end(), layout.short_optional.begin(), layout.short_optional.end());
-    absent.insert(absent.end(), layout.newer.begin(), layout.newer.end());
-    absent.insert(absent.end(), layout.newer_labels.begin(), layout.newer_labels.end());
-    const bool is_older = std::ranges::none_of(
-        header.cells, [&](const std::string& cell) { return has(layout.newer, column_name(cell)); });
-    const auto may_be_own = [&](std::string_view name) {
-        return is_older && (has(layout.newer, name) || has(layout.newer_labels, name));
-    };
-    std::vector<std::string> others;
+    std::vector<std::size_t> others;
     for (std::size_t i = 0; i < header.cells.size(); ++i) {
         const std::string name = column_name(header.cells[i]);
         if (std::erase(absent, name) > 0) {
             columns_.emplace(name, places_in_file_.size());
             places_in_file_.push_back(i);
-        } else if (columns_.contains(name) && !may_be_own(name)) {
-            place.blame(fmt::format("the column {} is there twice", name));
+        } else if (columns_.contains(name)) {
+            if (!has(layout.repeatable, name)) place.blame(fmt::format("the column {} is there twice", name));
         } else {
-            others.push_back(header.cells[i]);
+            others.push_back(i);
         }
     }
-    std::erase_if(absent, may_be_own);
     // Other columns are the user's own, unless one looks like a column that we would otherwise fill with defaults.
-    for (const std::string& heading : others) {
+    for (const std::size_t other : others) {
+        const std::string& heading = header.cells[other];
         const std::string name = column_name(heading);
         std::vector<std::string_view> long_names = absent;
         std::erase_if(long_names, [&](std::string_view column) {
@@ -155,8 +153,17 @@ void Sheet::read_header(const CsvRow& header, const Layout& layout) {
         for (const std::string& stem : {stem_of(heading.substr(0, heading.find_first_of("(["))), stem_of(heading)}) {
             if (const auto same = std::ranges::find(absent, stem, stem_of); same != absent.end()) meant = *same;
         }
-        if (meant) {
-            place.blame(fmt::format("unknown column {}; did you mean {}?", shown(name), shown(*meant)));
+        // The same words in another order, as in "Period min (ms)".
+        for (const std::string_view column : long_names) {
+            if (column.find('_') != std::string_view::npos && std::ranges::is_permutation(name, column)) meant = column;
+        }
+        const auto like = layout.lookalike != nullptr ? layout.lookalike(*this, stem_of(heading)) : std::nullopt;
+        if (like && has(absent, like->column) && meant.value_or(std::string(like->column)) == like->column) {
+            if (like->is_meant == nullptr || !columns_.emplace(name, places_in_file_.size()).second) continue;
+            places_in_file_.push_back(other);
+            lookalikes_.emplace(name, *like);
+        } else if (meant) {
+            place.blame(unknown_column(name, *meant));
             std::erase(absent, *meant);
         }
     }
@@ -205,16 +212,30 @@ void Sheet::read_rows(std::string_view text, char separator, const CsvRow& heade
     }
 }
 
+void Sheet::check_lookalikes(std::size_t header_line) {
+    for (const auto& [name, like] : lookalikes_) {
+        for (const Row& row : rows()) {
+            if (row.text(name).empty() || !like.is_meant(row, row.text(name))) continue;
+            mistakes_.add(file_, header_line,
+                          fmt::format("{} If the column is your own, add an empty one headed {}",
+                                      unknown_column(name, like.column), like.column));
+            break;
+        }
+    }
+}
+
 // 1,000 and 1.000 are each one or a thousand. A cell such as 0,95, which can be read only one way, settles it.
 void Sheet::find_decimal_mark(const Layout& layout, char separator) {
     bool points = false;
     bool commas = false;
     for (const Row& row : rows()) {
         for (const std::string_view column : layout.numeric) {
-            const bool with_point = parse_sheet_number(row.text(column), '.').has_value();
-            const bool with_comma = parse_sheet_number(row.text(column), ',').has_value();
-            points |= with_point && !with_comma;
-            commas |= with_comma && !with_point;
+            for (const std::string& word : number_words(row.text(column))) {
+                const bool with_point = parse_sheet_number(word, '.').has_value();
+                const bool with_comma = parse_sheet_number(word, ',').has_value();
+                points |= with_point && !with_comma;
+                commas |= with_comma && !with_point;
+            }
         }
     }
     if (points != commas) decimal_mark_ = points ? '.' : ',';

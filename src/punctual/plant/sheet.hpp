@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "punctual/plant/csv_rows.hpp"
@@ -11,6 +12,15 @@ namespace punctual {
 /// columns in any order and letter case, and further columns of the user's own.
 class Sheet {
 public:
+    class Row;
+
+    /// A heading that may mean one of the layout's columns, but that people also give to columns of their own.
+    struct Lookalike {
+        std::string_view column;
+        /// Whether this cell under the heading shows that the column was meant. Null if no cell can.
+        bool (*is_meant)(const Row& row, std::string_view cell) = nullptr;
+    };
+
     struct Layout {
         std::vector<std::string_view> required;
         std::vector<std::string_view> optional;
@@ -18,13 +28,13 @@ public:
         std::size_t most_rows = 0;
         /// Optional too, but so short that the user's own columns, such as `mac`, would pass for misspellings.
         std::vector<std::string_view> short_optional;
-        /// Every row has one of the keywords in this column, which helps to tell it from a title or a note.
+        /// Every row has a keyword in this column, which helps to tell it from a title or a note.
         std::string_view keyword_column;
-        std::span<const std::string_view> keywords;
-        /// Optional too, but newer than some lists, whose own columns may look like them, as `Valve` or `Unit` do. So
-        /// repeats and misspellings of these two kinds are mistakes only in a list that has one of `newer`.
-        std::vector<std::string_view> newer;
-        std::vector<std::string_view> newer_labels;  ///< Older lists are likely to have these very headings.
+        std::function<bool(std::string_view)> is_keyword;  ///< Is given the cell in small letters.
+        /// Is given each unknown heading, as in "max_age", and the sheet with its header read. A look-alike of an
+        /// absent column is judged by its cells. Any other heading is judged by its spelling.
+        std::optional<Lookalike> (*lookalike)(const Sheet& sheet, std::string_view heading) = nullptr;
+        std::vector<std::string_view> repeatable;  ///< Only the first column with such a heading is read.
     };
 
     /// Each accessor gives nothing for an empty cell, and for a wrong one, which adds a mistake.
@@ -52,6 +62,7 @@ public:
 
     /// False if the file or its header could not be read, so that the rows are not all there.
     [[nodiscard]] bool readable() const { return readable_; }
+    [[nodiscard]] bool has_column(std::string_view name) const { return columns_.contains(name); }
     [[nodiscard]] Place whole_file() const { return {mistakes_, file_}; }
     [[nodiscard]] std::vector<Row> rows() const;
     /// A new row in this file's layout, from cells by their columns. They must need no quotes.
@@ -60,6 +71,7 @@ public:
 private:
     void read_header(const CsvRow& header, const Layout& layout);
     void read_rows(std::string_view text, char separator, const CsvRow& header, const Layout& layout);
+    void check_lookalikes(std::size_t header_line);
     void find_decimal_mark(const Layout& layout, char separator);
 
     std::string file_;
@@ -69,7 +81,8 @@ private:
     std::size_t width_ = 0;                                    ///< The header's cells.
     std::map<std::string, std::size_t, std::less<>> columns_;  ///< Places in `rows_`.
     std::vector<std::size_t> places_in_file_;
-    std::vector<CsvRow> rows_;  ///< Without the user's own columns, of which there may be thousands.
+    std::map<std::string, Lookalike> lookalikes_;  ///< By their names in `columns_`.
+    std::vector<CsvRow> rows_;                     ///< Without the user's own columns, of which there may be thousands.
     std::optional<char> decimal_mark_;
 };
 

@@ -1,7 +1,9 @@
 #include "punctual/plant/sheet_number.hpp"
 
 #include <algorithm>
+#include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/replace.hpp>
+#include <boost/algorithm/string/split.hpp>
 #include <charconv>
 #include <cmath>
 #include <string>
@@ -43,6 +45,16 @@ std::optional<double> parse_sheet_number(std::string_view text, char decimal_mar
     const auto [stop, error] = std::from_chars(number.data(), end, value);
     if (error != std::errc{} || stop != end || !std::isfinite(value)) return std::nullopt;
     return value;
+}
+
+bool is_sheet_number(std::string_view text) { return parse_sheet_number(text, '.') || parse_sheet_number(text, ','); }
+
+std::vector<std::string> number_words(std::string_view cell) {
+    std::vector<std::string> words;
+    for (std::string& word : boost::split(words, cell, boost::is_any_of(" ;\r\n"), boost::token_compress_on)) {
+        if (word.ends_with(',')) word.pop_back();
+    }
+    return words;
 }
 
 }  // namespace punctual

@@ -7,19 +7,26 @@
 #include "punctual/host/entropy.hpp"
 
 namespace punctual::live {
-namespace {
 
 Payload waves_at(net::MachineTime now, const PayloadFormat& format) {
     std::vector<double> numbers;
     for (double phase = number(format.flow().id); const Variable& variable : format.variables()) {
-        const double wave = 50 + 25 * std::sin(to_seconds(now.time_since_epoch()) / 20 + phase++);
-        const double scaled = variable.type == ValueType::boolean ? wave / 100 : wave;
-        numbers.push_back(traits_of(variable.type).whole ? std::round(scaled) : scaled);
+        const TypeTraits& traits = traits_of(variable.type);
+        const ValueRange range = numbers.empty() ? format.range() : ValueRange{};
+        const auto limit = [&](float kept) { return traits.whole ? kept : shortest_decimal(ValueType::float32, kept); };
+        const double least =
+            std::clamp(traits.whole ? std::ceil(limit(range.min)) : limit(range.min), traits.least, traits.most);
+        const double most =
+            std::clamp(traits.whole ? std::floor(limit(range.max)) : limit(range.max), least, traits.most);
+        // The span from 0 to 100, moved into the limits and cut to them.
+        const double low = std::max(least, most > 0 ? 0 : most - 100);
+        const double high = std::min(most, low + 100);
+        const double wave =
+            std::lerp(low, high, 0.5 + 0.25 * std::sin(to_seconds(now.time_since_epoch()) / 20 + phase++));
+        numbers.push_back(traits.whole ? std::round(wave) : wave);
     }
     return format.pack(numbers);
 }
-
-}  // namespace
 
 void StandIn::set(const std::vector<PayloadFormat>& flows) {
     std::map<FlowId, PayloadFormat> fresh;
@@ -42,7 +49,9 @@ void StandIn::add(const PayloadFormat& format) {
         const net::MachineTime now = net::machine_now();
         beat.due += ((now - beat.due) / flow.period + 1) * flow.period;
         beat.timer->set(beat.due);
-        send_(flow.id, waves_at(now, beat.format));
+        // Limits such as 0.2 to 0.8 leave an integer no value.
+        const Payload payload = waves_at(now, beat.format);
+        if (flow.direction == Direction::up || beat.format.refusal(payload).empty()) send_(flow.id, payload);
     });
     const Duration phase = Random(host::random_value<std::uint64_t>()).between(0us, flow.period);
     beat.due = net::machine_now() + wait_at_start(flow) + phase;

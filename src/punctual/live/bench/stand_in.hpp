@@ -9,8 +9,11 @@
 
 namespace punctual::live {
 
+/// Each value is a slow wave over the middle half of 0 to 100, or of what its type and limits leave of that.
+Payload waves_at(net::MachineTime now, const PayloadFormat& format);
+
 /// Stands in for the applications of a plant that plays no scenario: it offers a message on each flow at its usual
-/// period, from a random phase. Each value is a slow wave between 25 and 75, or for a boolean whether that is over 50.
+/// period, from a random phase.
 class StandIn {
 public:
     using Send = std::function<void(FlowId, const Payload&)>;
