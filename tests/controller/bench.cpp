@@ -205,7 +205,8 @@ void Bench::on_message(Seat& from, LinkId link, const wire::ToGateway& message) 
         gateway.rows.insert(gateway.rows.end(), notes->rows.begin(), notes->rows.end());
         post(from, link, wire::NotesKept{notes->batch});
     } else if (const auto* request = std::get_if<wire::HistoryRequest>(&message)) {
-        post(from, link, answer(gateway, *request));
+        if (gateway.search_time == 0s) return post(from, link, answer(gateway, *request));
+        after(gateway.search_time, [this, &from, link, reply = answer(gateway, *request)] { post(from, link, reply); });
     } else if (const auto* update = std::get_if<wire::DirectoryUpdate>(&message)) {
         directory = update->directory;
         tell(*update);

@@ -68,6 +68,7 @@ struct FakeGateway {
     bool told_withheld = false;           ///< Since the last batch of checkpoints.
     std::vector<HistoryRow> rows;
     std::string gap;
+    Duration search_time{};
     std::vector<wire::SoleHolder> sole_holders;
     std::optional<wire::StoreMark> mark;
     std::vector<wire::StoreMark> peers_marks;

@@ -24,6 +24,17 @@ struct HistoryTest : testing::Test, Bench {
         run_for(6s);
         return answer.value();
     }
+    /// How long ten queries take in turn.
+    Duration time_of_ten(const std::string& incomplete = "") {
+        const Instant began = now;
+        for (int count = 0; count < 10; ++count) {
+            std::optional<History> answer;
+            seat.controller.history({.flow = pressure, .limit = 10}, [&](History given) { answer = std::move(given); });
+            while (!answer) run_for(1ms);
+            EXPECT_EQ(answer->incomplete, incomplete);
+        }
+        return now - began;
+    }
 };
 
 TEST_F(HistoryTest, EveryRowComesOnceAndInOrderWhicheverGatewayIsDown) {
@@ -61,6 +72,22 @@ TEST_F(HistoryTest, APauseOfItsOwnIsNotTheGatewaysSilence) {
     run_for(6s);
     EXPECT_EQ(answer.value().incomplete, "");
     EXPECT_EQ(answer.value().rows.size(), rows);
+}
+
+TEST_F(HistoryTest, AnAnswerThatIsWholeDoesNotWaitForASlowGateway) {
+    gateways[0].search_time = 4s;
+    EXPECT_LT(time_of_ten(), 500ms);
+    gateways[1].gap = "catching up";
+    EXPECT_EQ(ask({.flow = pressure, .limit = 10}).incomplete, "") << "it is asked again when it is needed";
+}
+
+TEST_F(HistoryTest, AGatewayThatHoldsRequestsIsWaitedForOnlyOnceUntilItAnswers) {
+    gateways[0].search_time = 1min;
+    gateways[2].gap = "catching up";
+    EXPECT_LT(time_of_ten("GW-1 did not answer; GW-3: catching up"), 6s);
+    gateways[0].search_time = 1s;
+    run_for(1min);
+    EXPECT_EQ(ask({.flow = pressure, .limit = 10}).incomplete, "");
 }
 
 TEST_F(HistoryTest, ItSaysSoWhenTwoDisksAreInDoubt) {
@@ -185,6 +212,56 @@ TEST(Notes, OfTwoPrimariesThatSeeOneChangeHaveSerialsOfTheirOwn) {
         for (const HistoryRow& row : gateway.rows) serials[row.code].insert(row.serial);
     }
     EXPECT_EQ(serials[number(FlowState::degraded)].size(), 2);
+}
+
+std::vector<HistoryRow> stored(const Bench& bench, RowKind kind) {
+    std::vector<HistoryRow> rows;
+    for (const FakeGateway& gateway : bench.gateways)
+        std::ranges::copy_if(gateway.rows, std::back_inserter(rows), [&](const auto& row) { return row.kind == kind; });
+    return rows;
+}
+
+TEST(Notes, AreDatedByTheGatewaysWhateverTheControllersClockSays) {
+    Bench bench;
+    const UtcTime began{bench.now.time_since_epoch()};
+    for (FakeGateway& gateway : bench.gateways) gateway.running = false;
+    Seat& seat = bench.add({valve}, {.time_of_day = began + 1h});
+    bench.run_for(3s);
+    for (FakeGateway& gateway : bench.gateways) gateway.running = true;
+    bench.admit(seat, valve);
+    bench.command(seat);
+    seat.controller.close(valve);
+    bench.gateways[0].running = false;
+    bench.run_for(3s);
+    for (const RowKind kind : {RowKind::command, RowKind::status, RowKind::gateway}) {
+        ASSERT_FALSE(stored(bench, kind).empty()) << int{number(kind)};
+        for (const HistoryRow& row : stored(bench, kind)) EXPECT_LE(abs(row.at - began), 1min);
+    }
+}
+
+TEST(Notes, OfALongOutageKeepItsChangesAndSayWhichCommandsAreMissing) {
+    Bench bench;
+    Seat& seat = bench.add({valve});
+    bench.admit(seat, valve);
+    bench.run_for(2s);
+    for (FakeGateway& gateway : bench.gateways) gateway = {.running = false};
+    bench.run_for(3s);
+    const UtcTime first{bench.now.time_since_epoch()};
+    bench.repeat(260, 1ms, [&](int) {
+        for (int count = 0; count < 1000; ++count) bench.command(seat);
+    });
+    for (FakeGateway& gateway : bench.gateways) gateway.running = true;
+    bench.run_for(2s);
+    const auto with_code = [](auto state) {
+        return testing::Contains(testing::Field(&HistoryRow::code, number(state)));
+    };
+    EXPECT_THAT(stored(bench, RowKind::status), with_code(FlowState::degraded));
+    EXPECT_THAT(stored(bench, RowKind::gateway), with_code(GatewayState::lost));
+    const std::vector<HistoryRow> traces = stored(bench, RowKind::dropped);
+    ASSERT_EQ(traces.size(), 1);
+    EXPECT_EQ(traces[0].code, number(RowKind::command));
+    EXPECT_LE(abs(traces[0].at - first), beat_period);
+    EXPECT_GE(traces[0].uncertainty, 8ms);
 }
 
 TEST(Notes, GoToAnotherGatewayAsSoonAsTheirsFallsSilent) {

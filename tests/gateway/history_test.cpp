@@ -166,5 +166,19 @@ TEST(History, ThatIsAskedAgainAfterAPassingReadErrorIsWhole) {
     EXPECT_EQ(reply.rows.size(), cluster.heard.size());
 }
 
+TEST(History, WarnsEachQueryForTheRowsThatAControllerDropped) {
+    Cluster cluster(2);
+    const UtcTime from = cluster.utc() - 1h;
+    cluster.send(0,
+                 wire::Notes{1, {{valve, wire::RowKind::dropped, 0, from, 10min, {}, number(wire::RowKind::command)}}});
+    cluster.run_for(1s);
+    const auto loss = [&](wire::RowKind kind, UtcTime at) {
+        return cluster.ask(1, {1, valve, kind, at, at + 1s}).loss;
+    };
+    for (int count = 0; count < 2; ++count) EXPECT_NE(loss(wire::RowKind::command, from + 9min), "");
+    EXPECT_EQ(loss(wire::RowKind::command, from + 11min), "");
+    EXPECT_EQ(loss(wire::RowKind::status, from), "");
+}
+
 }  // namespace
 }  // namespace punctual::testing

@@ -167,5 +167,49 @@ TEST(WrongClocks, KeepARowForItsRetentionAndNoLonger) {
     EXPECT_FALSE(cluster.on_disk(0).contains(misdated));
 }
 
+/// Gateways 0 and 1 lose the only copies of some rows, and their new machines start with clocks that are behind.
+class SlowNewMachines : public ::testing::Test {
+protected:
+    void lose_rows(Duration behind) {
+        cluster.run_with_readings(1s, 100ms);
+        cluster.stop(2);
+        cluster.run_for(1min);
+        lost_at = cluster.utc();
+        cluster.run_with_readings(1s, 100ms);
+        for (const std::size_t gateway : {0, 1}) cluster.power_off(gateway);
+        for (const std::size_t gateway : {0, 1}) cluster[gateway].disk = {};
+        for (const std::size_t gateway : {0, 1}) reboot(gateway, -behind);
+    }
+    void reboot(std::size_t gateway, Duration step = 0s) {
+        cluster.stop(gateway);
+        cluster[gateway].clock_step = step;
+        cluster.start(gateway);
+        cluster.run_for(5s);
+    }
+    void TearDown() override {
+        EXPECT_NE(since(cluster, lost_at).loss, "");
+        expect_the_present_whole(cluster);
+    }
+
+    Cluster cluster{3};
+    UtcTime lost_at;
+};
+
+TEST_F(SlowNewMachines, HideNoLossIfTheyAreSetRightInTurn) {
+    lose_rows(30s);
+    for (const std::size_t gateway : {2, 0, 1}) reboot(gateway);
+}
+
+TEST_F(SlowNewMachines, HideNoLossIfTheyAreSetRightBeforeTheThirdIsBack) {
+    lose_rows(24h);
+    for (const std::size_t gateway : {0, 1, 2}) reboot(gateway);
+}
+
+TEST_F(SlowNewMachines, HideNoLossIfTheyAreSetRightWhileAllAreOff) {
+    lose_rows(24h);
+    reboot(2, -24h);
+    reboot_with_clocks(cluster, 0s);
+}
+
 }  // namespace
 }  // namespace punctual::testing

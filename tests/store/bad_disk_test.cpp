@@ -216,19 +216,19 @@ TEST_F(FullDisk, AStoreGoesOnWithinItsOwnRoomAcrossRestarts) {
 
 TEST_F(FullDisk, CostsNoRowOfAnHourEvenAcrossRestarts) {
     const std::vector<FlowEntry> flows{{.spec = {.min_period = 200ms, .payload_bytes = 64}}};
-    constexpr std::size_t half_an_hour = 9000;
+    constexpr std::size_t half_an_hour = 900;
     {
         RunningLog running(folder, 0);
         running.log.reserve_room_for(flows);
         running.add(1, 1);
         fill();
-        EXPECT_EQ(running.add(half_an_hour, 1), half_an_hour);
+        EXPECT_EQ(running.add(half_an_hour, 10), half_an_hour);
     }
     fill();
     RunningLog again(folder, half_an_hour + 1);
     again.log.reserve_room_for(flows);
     fill();
-    again.add(half_an_hour, 1);
+    again.add(half_an_hour, 10);
     EXPECT_EQ(again.log.holdings().size(), 2 * half_an_hour + 1);
     EXPECT_EQ(again.counters.failed_syncs, 0);
 }

@@ -54,7 +54,7 @@ struct Surroundings {
     Instant started;
     /// The plant has run since then at least.
     Instant cold_start = started;
-    /// The time of day less the clock's reading.
+    /// This machine's time of day less the clock's reading.
     Duration day_offset{};
     /// Set while the controller catches up after a pause that outlasted every lease.
     bool thawing = false;
@@ -110,7 +110,9 @@ struct Surroundings {
                quorum.may_be_majority([this](Address gateway) { return gateways.find(gateway) == nullptr; });
     }
     [[nodiscard]] bool observer() const { return config.role == ControllerRole::observer; }
-    [[nodiscard]] UtcTime time_of_day(Instant at) const { return UtcTime{at.time_since_epoch() + day_offset}; }
+    /// The gateways', by which history is dated.
+    [[nodiscard]] UtcTime time_of_day(Instant at) { return notes.date(at, day_offset, now, gateways); }
+    [[nodiscard]] UtcTime own_time_of_day(Instant at) const { return UtcTime{at.time_since_epoch() + day_offset}; }
 };
 
 }  // namespace punctual::control

@@ -176,8 +176,9 @@ void BatchLog::add_to(Entry& entry, const wire::Batch& batch, UtcTime date, std:
     encode(entry.bytes, batch);
     entry.waiters.push_back({batch.id, batch.times, date, birth, source});
     for_each_row(batch, [&](const BatchRow& row) {
-        if (row.uncertainty <= most_uncertainty_) return;
-        most_uncertainty_ = 2 * std::min(row.uncertainty, longest_uncertainty);
+        const Duration overhang = row.uncertainty - row.before_end;
+        if (overhang <= most_uncertainty_) return;
+        most_uncertainty_ = 2 * std::min(overhang, longest_uncertainty);
         set_note(uncertainty_note, to_note(most_uncertainty_));
     });
 }

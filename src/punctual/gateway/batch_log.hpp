@@ -155,7 +155,7 @@ private:
     std::set<LogPosition> unlisted_;  ///< The segments with entries that this start could not read, and so not list.
     LogPosition emptied_to_ = 0;
     std::uint64_t reserve_ = 0;
-    Duration most_uncertainty_ = 1s;  ///< No row's is more.
+    Duration most_uncertainty_ = 1s;  ///< No row's interval ends further after its batch's span.
 
     /// The trim that is due and the notes that go with it. After a failure it is written alone, to make room.
     StoreWrite trim_;

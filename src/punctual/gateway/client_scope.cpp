@@ -54,7 +54,8 @@ bool ClientScope::confine(wire::ToGateway& message) const {
                    [&](wire::Checkpoints& saved) { keep(saved.checkpoints, ever_); },
                    [&](wire::Notes& notes) {
                        std::erase_if(notes.rows, [&](const wire::HistoryRow& row) {
-                           return row.kind != wire::RowKind::gateway && !ever_.contains(row.flow);
+                           const auto kind = row.kind == wire::RowKind::dropped ? wire::RowKind{row.code} : row.kind;
+                           return kind != wire::RowKind::gateway && !ever_.contains(row.flow);
                        });
                    },
                },

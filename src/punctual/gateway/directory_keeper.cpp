@@ -179,6 +179,7 @@ void DirectoryKeeper::keep_names(const Directory& directory) {
 void DirectoryKeeper::put_in_force(std::shared_ptr<const Directory> directory) {
     directory_ = std::move(directory);
     keep_names(*directory_);
+    log_.reserve_room_for(directory_->flows);
     stamp_ = stamp_of(*directory_);
     specs_.clear();
     for (const FlowEntry& flow : directory_->flows) {

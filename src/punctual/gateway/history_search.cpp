@@ -78,12 +78,14 @@ void HistorySearch::on_short_read(const BatchLog::Extent& extent) {
 
 void HistorySearch::take(const BatchLog::Extent& extent, const std::vector<wire::Batch>& batches) {
     const wire::HistoryRequest& request = requests_.front();
-    auto& range = (survey_[extent.from] = {extent.to}).range;
+    std::optional<std::pair<Serial, Serial>> range;
+    bool tells_of_loss = false;
     for (const wire::Batch& batch : batches) {
         for_each_row(batch, [&](const BatchRow& row) {
             const UtcTime at = row.at(batch);
-            if (row.flow != request.flow || row.kind != request.kind) return;
-            if (at + row.uncertainty < request.from || at >= request.to) return;
+            if (row.flow != request.flow || at + row.uncertainty < request.from || at >= request.to) return;
+            if (row.kind == wire::RowKind::dropped && row.code == number(request.kind)) tells_of_loss = true;
+            if (row.kind != request.kind) return;
             const auto [lowest, highest] = range.value_or(std::pair{row.serial, row.serial});
             range = {std::min(lowest, row.serial), std::max(highest, row.serial)};
             if (row.serial < request.from_serial) return;
@@ -95,6 +97,11 @@ void HistorySearch::take(const BatchLog::Extent& extent, const std::vector<wire:
                 reply_.more = true;
             }
         });
+    }
+    if (tells_of_loss) {
+        reply_.loss = "a controller could store no rows for so long that it dropped some of this time";
+    } else {
+        survey_[extent.from] = {extent.to, range};
     }
 }
 

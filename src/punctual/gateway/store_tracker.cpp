@@ -17,8 +17,6 @@ constexpr const char* stores_note = "stores";
 constexpr const char* first_note = "first-start";
 // A reading reaches its gateway some time after it is sampled, so one that is missing may be older than the newest.
 constexpr Duration longest_travel = 2s;
-// Times of day that differ by less have not stepped.
-constexpr Duration clock_step = 1s;
 // Three periods of offers.
 constexpr Duration offer_life = 6s;
 constexpr UtcTime the_beginning{};
@@ -57,7 +55,8 @@ StoreTracker::StoreTracker(Instant now, const GatewayConfig& config, const Direc
       started_at_(now),
       now_(now),
       marks_(config.life, notes, log_),
-      second_copies_(log_) {
+      second_copies_(log_),
+      gone_dates_(now, notes, log_, clock_) {
     set_directory(directory);
     open(config, directory, notes);
     review();
@@ -79,6 +78,7 @@ void StoreTracker::open(const GatewayConfig& config, const Directory& directory,
 
     std::optional<Kept> found = find_note<Kept>(notes, stores_note);
     if (found && !found->table.well_formed()) found.reset();
+    if (found) gone_dates_.begin_with(found->table);
     const StoreRecord* own = found ? find_store(found->table, found->id) : nullptr;
     const bool had_id = notes.contains(stores_note);
     if (own != nullptr && own->address == address_) {
@@ -162,14 +162,14 @@ void StoreTracker::retire_own_id() {
     merge(kept_.table, kept_.id, {.span = kept_.doubt.span, .lost_with = copied_for_, .last_seen = own_mark});
     kept_.doubt.retired.push_back(kept_.id);
     kept_.returning.reset();
-    found_gone_[kept_.id] = started_at_;
+    gone_dates_.on_gone(kept_.id, started_at_);
     take_new_id();
 }
 
 void StoreTracker::retire_unknown(StoreId id) {
     const GoneStore gone{.span = {the_beginning, kept_.doubt.span.to}, .lost_with = copied_for_};
     merge(kept_.table, StoreRecord{id, address_, name_, 0, gone});
-    found_gone_[id] = started_at_;
+    gone_dates_.on_gone(id, started_at_);
 }
 
 void StoreTracker::on_marks(Instant now, const std::vector<wire::StoreMark>& marks) {
@@ -230,7 +230,7 @@ void StoreTracker::on_offer(Instant now, Address from, const wire::Offer& offer)
     if (theirs) check(*theirs);
     retire_others();
     // Only now, since a table that is out of date would find stores gone again, and at a later time.
-    for (const StoreId id : retire_unlisted(kept_.table)) found_gone_[id] = now;
+    for (const StoreId id : retire_unlisted(kept_.table)) gone_dates_.on_gone(id, now);
     for (const auto& [peer, mark] : marks_.witnessed()) note_last_seen(mark);
     if (offer.mark && offer.mark->address == from) marks_.witness(*offer.mark, offer.checked_mark);
     if (offer.mark && is_live(offer.mark->store)) second_copies_.confirm(offer.taken);
@@ -257,7 +257,7 @@ void StoreTracker::retire_others() {
     }
     for (const StoreId id : earlier) {
         merge(kept_.table, id, {.span = {the_beginning, kept_.doubt.span.to}});
-        found_gone_[id] = started_at_;
+        gone_dates_.on_gone(id, started_at_);
     }
     if (!earlier.empty() || !is_live(kept_.id)) succeed_earlier_store();
 }
@@ -288,14 +288,12 @@ std::vector<StoreId> StoreTracker::retire_unlisted(StoreTable& table) const {
 void StoreTracker::follow_clock() {
     // Once it has caught up, the clocks have had their say, and a later disagreement is no news of the start.
     const Duration error = kept_.catching_up ? clock_.error() : 0us;
-    const auto raise = [&](UtcTime& time, Instant at) {
-        if (clock_.utc(at) + error > time + clock_step) time = clock_.utc(at) + error;
-    };
-    raise(kept_.doubt.span.to, started_at_);
+    if (const UtcTime start = clock_.utc(started_at_) + error; start > kept_.doubt.span.to + clock_step)
+        kept_.doubt.span.to = start;
+    gone_dates_.correct(now_, error, kept_.table);
     for (StoreRecord& store : kept_.table.stores) {
         if (!store.gone) continue;
         wire::TimeSpan& span = store.gone->span;
-        if (const auto found = found_gone_.find(store.id); found != found_gone_.end()) raise(span.to, found->second);
         if (std::ranges::count(kept_.doubt.retired, store.id) > 0)
             span.from = std::min(span.from, kept_.doubt.span.from);
     }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "punctual/core/random.hpp"
+#include "punctual/gateway/gone_dates.hpp"
 #include "punctual/gateway/plant_clock.hpp"
 #include "punctual/gateway/ring.hpp"
 #include "punctual/gateway/second_copies.hpp"
@@ -153,6 +154,7 @@ private:
     Instant now_;
     StoreMarks marks_;
     SecondCopies second_copies_;
+    GoneDates gone_dates_;
 
     Kept kept_;
     Buffer note_;  ///< `kept_`, as it was last given to the log.
@@ -160,8 +162,6 @@ private:
     bool start_saved_ = false;
     /// What peers are told while a new id is not synced. If they knew of it, a crash would make it a gone store.
     std::optional<StoreTable> table_before_id_;
-    /// When this start found stores gone. Their spans follow the time of day, which may have been behind then.
-    std::map<StoreId, Instant> found_gone_;
     /// The gone stores for which this start has had its rows copied. If a controller then shows that the disk had gone
     /// back, that was no help to the rows that it lacked.
     std::vector<StoreId> copied_for_;

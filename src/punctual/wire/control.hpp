@@ -228,7 +228,7 @@ struct Custody {
 
 /// A `gateway` row is a change in a gateway's state, and has the gateway's address for its flow.
 /// A gateway stores and serves the rows of a later release's kinds like any others.
-enum class RowKind : std::uint8_t { arrival, status, command, gateway };
+enum class RowKind : std::uint8_t { arrival, status, command, gateway, dropped };
 
 /// One line of a flow's history. Flow, kind and serial name it, and it never changes.
 struct HistoryRow {

@@ -299,7 +299,7 @@ void ReadingFlow::hand_over(const Arrival& arrival) {
     const bool promised = sent.latest >= admission().admitted_from() && sent.earliest <= admission().admitted_until();
     around().notices.emplace_back(
         DueReading{{arrival.flow, arrival.serial, arrival.payload, now, arrival.sent_after, arrival.uncertainty,
-                    around().time_of_day(arrival.sent_after), expires, sent.latest, promised}});
+                    around().own_time_of_day(arrival.sent_after), expires, sent.latest, promised}});
 }
 
 void ReadingFlow::on_withheld(const Reading& reading) {

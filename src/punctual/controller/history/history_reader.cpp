@@ -12,6 +12,8 @@ constexpr std::size_t page_rows = 5000;
 constexpr Duration patience = 5s;
 // A gateway that has long been silent is given only this, in case it has just come back.
 constexpr Duration first_word = 300ms;
+// The last gateway may know of a loss that the others have yet to hear of.
+constexpr Duration last_word = 100ms;
 constexpr Duration redial_time = 1s;
 // After a longer gap between its own calls, it is the reader that was silent.
 constexpr Duration longest_stall = 1s;
@@ -47,11 +49,14 @@ void HistoryReader::start(Instant now, const HistoryQuery& query, std::function<
 
 void HistoryReader::on_reply(Instant now, Address gateway, wire::HistoryReply reply) {
     allow_for_stall(now);
+    if (const auto lag = lags_.find(gateway); lag != lags_.end() && lag->second.request <= reply.request)
+        lags_.erase(lag);
     const auto found = jobs_.find(reply.request);
     if (found == jobs_.end()) return;
     Job& job = found->second;
     job.replies[gateway] = std::move(reply);
     job.asked.erase(gateway);
+    job.whole_since = !directory_.devices.empty() && doubt(job).empty() ? std::min(job.whole_since, now) : never;
     follow_links(now, job);
     if (!awaits_reply(now, job)) end_page(now, std::move(jobs_.extract(found).mapped()));
 }
@@ -82,24 +87,40 @@ bool HistoryReader::is_needed(Address gateway) const {
            (is_at_stage(directory_, GatewayChange::Stage::retiring) && changing_gateway(directory_) == gateway);
 }
 
-bool HistoryReader::awaits_reply(Instant now, const Job& job) const {
+const HistoryReader::Lag* HistoryReader::lag_of(const GatewayLink& link) const {
+    const auto lag = lags_.find(link.gateway);
+    return lag != lags_.end() && lag->second.link == link.link ? &lag->second : nullptr;
+}
+
+bool HistoryReader::expects_reply(Instant now, const Job& job) const {
     const auto may_answer = [&](const auto& asked) {
         const GatewayLink* link = gateways_.find(asked.first);
         // One that has been removed and runs on keeps its clients waiting for ever.
-        return link != nullptr && is_needed(asked.first) &&
-               (now < std::max(job.asked_at + first_word, deaf_until_) || !link->dead(now));
+        if (link == nullptr || !is_needed(asked.first)) return false;
+        if (const Lag* lag = lag_of(*link); lag != nullptr && lag->mute) return false;
+        return now < std::max(job.asked_at + first_word, deaf_until_) || !link->dead(now);
     };
-    return std::ranges::any_of(job.asked, may_answer) ||
-           (now < std::max(job.redial_until, deaf_until_) && !doubt(job).empty());
+    return std::ranges::any_of(job.asked, may_answer);
+}
+
+bool HistoryReader::awaits_reply(Instant now, const Job& job) const {
+    if (job.whole_since != never) return now < job.whole_since + last_word && expects_reply(now, job);
+    return expects_reply(now, job) || (now < std::max(job.redial_until, deaf_until_) && !doubt(job).empty());
 }
 
 void HistoryReader::follow_links(Instant now, Job& job) {
     const auto closed = [&](const auto& asked) { return gateways_.find(asked.second) == nullptr; };
     if (std::erase_if(job.asked, closed) > 0) job.redial_until = now + redial_time;
-    for (const GatewayLink& link : gateways_.all()) {
-        if (job.replies.contains(link.gateway) || job.given_up.contains(link.link)) continue;
-        if (job.asked.emplace(link.gateway, link.link).second) gateways_.send(link.link, job.request);
-    }
+    const auto ask_links = [&] {
+        for (const GatewayLink& link : gateways_.all()) {
+            if (job.replies.contains(link.gateway) || (!job.needs_all && lag_of(link) != nullptr)) continue;
+            if (job.asked.emplace(link.gateway, link.link).second) gateways_.send(link.link, job.request);
+        }
+    };
+    ask_links();
+    if (job.whole_since != never || job.needs_all || expects_reply(now, job)) return;
+    job.needs_all = true;
+    ask_links();
 }
 
 void HistoryReader::ask(Instant now, Job job) {
@@ -115,6 +136,8 @@ void HistoryReader::ask(Instant now, Job job) {
     job.asked.clear();
     job.asked_at = now;
     job.replies.clear();
+    job.whole_since = never;
+    job.needs_all = false;
     job.give_up_at = now + patience;
     follow_links(now, job);
     jobs_.emplace(last_request_, std::move(job));
@@ -123,7 +146,11 @@ void HistoryReader::ask(Instant now, Job job) {
 void HistoryReader::end_page(Instant now, Job job) {
     History& answer = job.answer;
     if (answer.incomplete.empty()) answer.incomplete = doubt(job);
-    for (const auto& [gateway, link] : job.asked) job.given_up.insert(link);
+    for (const auto& [gateway, link] : job.asked) {
+        Lag& lag = lags_[gateway];
+        if (lag.request == 0 || lag.link != link) lag = {link, job.request.request};
+        lag.mute = lag.mute || (job.give_up_at <= now && !job.replies.empty());
+    }
     // The merged page is whole only as far as the shortest reply that was cut off.
     std::optional<Serial> whole_until;
     // A valve repeats its receipts, and a clock may step between two copies. No two commands share a serial.

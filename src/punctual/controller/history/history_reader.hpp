@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <map>
-#include <set>
 
 #include "punctual/controller/explain/roster.hpp"
 #include "punctual/controller/history.hpp"
@@ -10,6 +9,7 @@
 namespace punctual::control {
 
 /// Answers history queries by asking every gateway for a page at a time, and merging the pages.
+/// A page that is whole without one gateway waits only a moment for it.
 class HistoryReader {
 public:
     /// Further queries are answered at once, as incomplete.
@@ -35,8 +35,16 @@ private:
         Instant give_up_at;
         Instant redial_until = Instant::min();  ///< A link that was asked has closed, and may be back by then.
         std::map<Address, LinkId> asked;        ///< Those that have yet to answer.
-        std::set<LinkId> given_up;              ///< Not asked again, so that a dead gateway delays one page only.
+        Instant whole_since = never;
+        bool needs_all = false;  ///< The others' replies are not enough, so it asks the gateways that lag too.
         std::map<Address, wire::HistoryReply> replies;
+    };
+
+    /// A gateway has yet to answer a request whose page has ended.
+    struct Lag {
+        LinkId link{};
+        std::uint64_t request = 0;
+        bool mute = false;  ///< It was waited for in vain, and is not again.
     };
 
     void allow_for_stall(Instant now);
@@ -46,6 +54,8 @@ private:
     void finish(Job job);
     /// Whether that gateway may hold one of a row's two copies.
     [[nodiscard]] bool is_needed(Address gateway) const;
+    [[nodiscard]] const Lag* lag_of(const GatewayLink& link) const;
+    [[nodiscard]] bool expects_reply(Instant now, const Job& job) const;
     [[nodiscard]] bool awaits_reply(Instant now, const Job& job) const;
     [[nodiscard]] std::string doubt(const Job& job) const;
 
@@ -55,6 +65,7 @@ private:
     Instant ran_at_ = long_ago;
     Instant deaf_until_ = long_ago;  ///< After a stall of its own, every gateway seems dead for a while.
     std::map<std::uint64_t, Job> jobs_;
+    std::map<Address, Lag> lags_;
     std::vector<std::function<void()>> finished_;
 };
 

@@ -1,7 +1,9 @@
 #include "punctual/controller/history/note_writer.hpp"
 
 #include <algorithm>
-#include <iterator>
+
+#include "punctual/controller/control_port.hpp"
+#include "punctual/controller/history/plant_date.hpp"
 
 namespace punctual::control {
 namespace {
@@ -14,10 +16,64 @@ constexpr Duration takeover = 1500ms;
 
 }  // namespace
 
+UtcTime NoteWriter::date(Instant at, Duration own_offset, Instant now, const GatewayLinks& gateways) {
+    if (!has_gateways_time_ && idle() && aside_.empty()) offset_ = own_offset;
+    follow_gateways(now, gateways);
+    return UtcTime{at.time_since_epoch() + offset_};
+}
+
+void NoteWriter::follow_gateways(Instant now, const GatewayLinks& gateways) {
+    const UtcTime assumed{now.time_since_epoch() + offset_};
+    const std::optional<UtcTime> date = present_date(gateways, now, assumed);
+    if (!date) return;
+    const Duration step = *date - assumed;
+    offset_ += step;
+    if (std::exchange(has_gateways_time_, true)) return;
+    for (auto* rows : {&changes_, &commands_, &unsent_commands_, &aside_}) {
+        for (wire::HistoryRow& row : *rows) {
+            row.at += step;
+            if (row.kind == wire::RowKind::gateway) row.serial += static_cast<Serial>(step.count());
+        }
+    }
+    for (auto& [what, span] : dropped_) span = {span.from + step, span.to + step};
+}
+
 void NoteWriter::add(wire::HistoryRow row) {
-    if (waiting_.size() == capacity) waiting_.pop_front();
     if (row.kind == wire::RowKind::status) last_statuses_[row.flow] = row.serial;
-    waiting_.push_back(std::move(row));
+    auto& commands = row.code == number(CommandOutcome::not_sent) ? unsent_commands_ : commands_;
+    auto& rows = row.kind == wire::RowKind::command ? commands : changes_;
+    rows.push_back(std::move(row));
+    if (waiting() > capacity) drop_one();
+}
+
+void NoteWriter::drop_one() {
+    for (auto* rows : {&unsent_commands_, &commands_, &changes_}) {
+        if (rows->empty()) continue;
+        const wire::HistoryRow& row = rows->front();
+        const wire::TimeSpan times{row.at, row.at + row.uncertainty};
+        wire::TimeSpan& span = dropped_.try_emplace({row.flow, row.kind}, times).first->second;
+        span = span.joined(times);
+        return rows->pop_front();
+    }
+}
+
+void NoteWriter::fill_batch() {
+    const auto has_room = [this] { return std::ssize(sent_.rows) < batch_rows; };
+    const auto take = [&](std::deque<wire::HistoryRow>& rows) {
+        for (; !rows.empty() && has_room(); rows.pop_front()) sent_.rows.push_back(std::move(rows.front()));
+    };
+    take(changes_);
+    for (; !dropped_.empty() && has_room(); dropped_.erase(dropped_.begin())) {
+        const auto& [what, span] = *dropped_.begin();
+        sent_.rows.push_back({.flow = what.first,
+                              .kind = wire::RowKind::dropped,
+                              .at = span.from,
+                              .uncertainty = span.to - span.from,
+                              .code = number(what.second)});
+    }
+    take(commands_);
+    take(unsent_commands_);
+    ++sent_.batch;
 }
 
 Serial NoteWriter::last_status(FlowId flow) const {
@@ -31,7 +87,7 @@ std::vector<wire::WrittenStatus> NoteWriter::statuses_on_their_way() const {
         if (row.kind == wire::RowKind::status) statuses.push_back({row.flow, row.serial, row.code});
     };
     std::ranges::for_each(sent_.rows, list);
-    if (sent_.rows.empty()) std::for_each_n(waiting_.begin(), std::min(std::ssize(waiting_), batch_rows), list);
+    if (sent_.rows.empty()) std::for_each_n(changes_.begin(), std::min(std::ssize(changes_), batch_rows), list);
     return statuses;
 }
 
@@ -55,12 +111,9 @@ void NoteWriter::flush(Instant now, GatewayLinks& gateways) {
     if (idle() || (now < retry_at_ && (!sent_to_ || is_prompt(*sent_to_)))) return;
     const std::vector<LinkId> links = gateways.choose(now, 1);
     if (links.empty()) return;
-    if (sent_.rows.empty()) {
-        const auto end = waiting_.begin() + std::min(std::ssize(waiting_), batch_rows);
-        sent_.rows.assign(std::make_move_iterator(waiting_.begin()), std::make_move_iterator(end));
-        waiting_.erase(waiting_.begin(), end);
-        ++sent_.batch;
-    }
+    follow_gateways(now, gateways);
+    if (!has_gateways_time_) return;
+    if (sent_.rows.empty()) fill_batch();
     gateways.send(links, sent_);
     sent_to_ = is_prompt(links.front()) ? std::optional(links.front()) : std::nullopt;
     retry_at_ = now + patience;

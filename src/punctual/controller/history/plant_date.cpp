@@ -19,6 +19,14 @@ std::optional<UtcTime> latest_date(const GatewayLinks& gateways, Instant now, In
     return *link->date + (at - link->current_to()) + 2 * link->date_error;
 }
 
+std::optional<UtcTime> present_date(const GatewayLinks& gateways, Instant now, UtcTime assumed) {
+    const GatewayLink* link = dating(gateways, now);
+    if (link == nullptr || !link->date) return std::nullopt;
+    const UtcTime date = *link->date + (now - link->pulse_at);
+    const UtcTime latest = *link->date + (now - link->current_to()) + link->date_error;
+    return assumed >= date - link->date_error && assumed <= latest ? assumed : date;
+}
+
 std::optional<Duration> dates_differ_by(const GatewayLinks& gateways, Instant now) {
     const GatewayLink* link = dating(gateways, now);
     return link != nullptr ? std::optional(2 * link->date_error) : std::nullopt;

@@ -2,7 +2,7 @@
 
 #include "punctual/controller/gateway_links.hpp"
 
-// Between a controller's own clock and the time of day that the gateways give their rows. Both give nothing unless a
+// Between a controller's own clock and the time of day that the gateways give their rows. All give nothing unless a
 // prompt gateway has compared its clock with a peer's.
 namespace punctual::control {
 
@@ -10,6 +10,8 @@ namespace punctual::control {
 std::optional<UtcTime> latest_date(const GatewayLinks& gateways, Instant now, Instant at);
 /// The gateways' clocks had passed this date by then.
 std::optional<Instant> latest_instant(const GatewayLinks& gateways, Instant now, UtcTime date);
+/// The date now. It is `assumed` if that may be right, so that the delays of pulses do not move it to and fro.
+std::optional<UtcTime> present_date(const GatewayLinks& gateways, Instant now, UtcTime assumed);
 /// The most by which two gateways' dates of one moment differ.
 std::optional<Duration> dates_differ_by(const GatewayLinks& gateways, Instant now);
 

@@ -27,8 +27,8 @@ FileIdentity identity_of(const Path& file) {
 
 wire::Revoked read_folder_mark(const Path& folder, bool has_run) {
     const Path file = folder / folder_mark_file;
-    if (!exists(file)) return {.folder = has_run ? wire::Folder::own : wire::Folder::fresh};
     try {
+        if (!exists(file)) return {.folder = has_run ? wire::Folder::own : wire::Folder::fresh};
         Mark mark = host::read_setup<Mark>(file);
         if (mark.file != identity_of(file)) mark.revoked.folder = wire::Folder::copied;
         return mark.revoked;
