@@ -51,7 +51,7 @@ protected:
     void expect_a_change_that_nobody_notices(const std::vector<Channel>& channels) {
         set_out(done + 20s, channels);
         Duration reported_at = start;
-        while (reported_at < done && apply->reports.begin()->second.channels != channels)
+        while (reported_at < done && apply->reports.begin()->second.progress.channels != channels)
             run_until(reported_at += 100ms);
         end();
         EXPECT_LT(reported_at, done);

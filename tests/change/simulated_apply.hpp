@@ -36,6 +36,8 @@ public:
 
     Reports reports;
     std::function<void(const GatewayStep&)> on_step = [](const GatewayStep& /*step*/) {};
+    /// It stands still before a step that this refuses, as if it had been killed there.
+    std::function<bool(const GatewayStep&)> may_take = [](const GatewayStep& /*step*/) { return true; };
     std::optional<Duration> finished_at;
     std::vector<std::string> stranded;
     std::string log;
@@ -64,7 +66,7 @@ private:
         simulation_.at(simulation_.now() + 50ms, [this] { look(); });
         if (wanted_.empty() || finished_at) return;
         const NextStep next = next_step(lists(), wanted_, reports);
-        if (const auto* step = std::get_if<GatewayStep>(&next)) return take(*step);
+        if (const auto* step = std::get_if<GatewayStep>(&next)) return may_take(*step) ? take(*step) : void();
         if (const auto* waiting = std::get_if<Waiting>(&next)) return say("waiting for " + waiting->reason);
         if (const auto* refusal = std::get_if<Stranded>(&next)) {
             stranded = refusal->devices;
@@ -101,8 +103,7 @@ private:
     }
     void on_link_message(Instant /*now*/, LinkId link, ByteView message) override {
         if (!links_.contains(link)) return;
-        reports[links_.at(link)] =
-            std::get<wire::ListsSaved>(decode_message<wire::ToAdministrator>(message).value()).progress;
+        reports[links_.at(link)] = std::get<wire::ListsSaved>(decode_message<wire::ToAdministrator>(message).value());
     }
     void on_link_down(Instant /*now*/, LinkId link) override {
         if (const auto gone = links_.extract(link)) reports.erase(gone.mapped());

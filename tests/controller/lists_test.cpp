@@ -85,6 +85,28 @@ TEST_F(RestoredPlant, NoProposalGivesANumberOrARevokedKeyAgain) {
     EXPECT_THROW(seat.controller.propose(changed), std::invalid_argument);
 }
 
+TEST_F(RestoredPlant, NoProposalChangesTheGateways) {
+    changed.version = 3;
+    changed.devices.erase(changed.devices.begin());
+    EXPECT_THROW(seat.controller.propose(changed), std::invalid_argument);
+}
+
+TEST_F(RestoredPlant, NoReadingIsTakenFromAGatewayThatHasLeft) {
+    admit(seat, pressure);
+    changed.version = 3;
+    changed.past.departures = {{changed.devices.front().address}};
+    changed.devices.erase(changed.devices.begin());
+    hear(gateway_count, changed);
+    seat.readings.clear();
+    sample(pressure);
+    run_for(1s);
+    EXPECT_EQ(seat.readings.size(), 0);
+    gateways[0].running = false;
+    sample(pressure);
+    run_for(1s);
+    EXPECT_EQ(seat.readings.size(), 1);
+}
+
 TEST_F(RestoredPlant, ABootCounterThatWentBackWithTheGatewaysRecordIsMarked) {
     admit(seat, pressure);
     report_boot(7, 1);

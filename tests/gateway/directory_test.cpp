@@ -45,6 +45,31 @@ TEST_F(Lists, NoVersionGivesANumberToASecondName) {
     EXPECT_THAT(cluster[2].counters().trouble, HasSubstr(R"("PV-201" has the number of "PV-202")"));
 }
 
+TEST_F(Lists, NoProposalChangesTheGateways) {
+    Directory changed = first;
+    changed.version = 2;
+    changed.devices.push_back({"GW-9", spare, Role::gateway});
+    propose(changed);
+    EXPECT_EQ(in_force(), first);
+    changed.devices.pop_back();
+    changed.devices.erase(changed.devices.begin() + 1);
+    propose(changed);
+    EXPECT_EQ(in_force(), first);
+}
+
+TEST_F(Lists, AGatewayThatIsOffThemDoesNotCountItsOwnDisk) {
+    Directory without = first;
+    without.version = 2;
+    without.devices.erase(without.devices.begin());
+    cluster.power_off(2);
+    cluster[0].sync_time = 20ms;
+    cluster.hear(0);
+    cluster.run_for(10ms);
+    cluster.act(0, [&](WiredSide& side, Instant now) { side.follow(now, without); });
+    cluster.run_for(1s);
+    EXPECT_TRUE(cluster.handovers.empty());
+}
+
 TEST_F(Lists, NorANumberWhoseNameHasGone) {
     Directory changed = first;
     changed.version = 2;

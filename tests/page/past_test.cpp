@@ -10,6 +10,7 @@
 #include "punctual/scenario/status_rows.hpp"
 #include "punctual/sim/plant_builder.hpp"
 #include "punctual/sim/simulation.hpp"
+#include "punctual/wire/administration.hpp"
 
 namespace punctual::page {
 namespace {
@@ -73,6 +74,24 @@ TEST(Load, AValveWithoutAControllerOrGatewaysIsSentNothing) {
     }
 }
 
+/// Gives every gateway these lists with the right of `punctual apply`, which alone may change the gateways.
+class Administrator final : private WireHost {
+public:
+    Administrator(sim::Simulation& simulation, const Directory& lists)
+        : port_(simulation.network().add_port(simulation.controller(), {.name = "apply", .administrator = true})) {
+        encode_message<wire::FromAdministrator>(update_, wire::DirectoryUpdate{lists});
+        port_.open(*this);
+    }
+
+private:
+    void on_link_up(Instant /*now*/, LinkId link, const Peer& /*peer*/) override { port_.send(link, update_); }
+    void on_link_message(Instant /*now*/, LinkId /*link*/, ByteView /*message*/) override {}
+    void on_link_down(Instant /*now*/, LinkId /*link*/) override {}
+
+    sim::Network::Port& port_;
+    Buffer update_;
+};
+
 class LivePast : public testing::Test {
 protected:
     LivePast() {
@@ -110,6 +129,7 @@ protected:
     json moment(std::optional<Board::Step> step = {}) { return json::parse(moment_document(live->source(), step)); }
 
     sim::PlantBuilder builder;
+    std::optional<Administrator> administrator;
     std::optional<sim::Simulation> simulation;
     sim::ControllerNode* observer = nullptr;
     std::optional<LiveSource> live;
@@ -231,8 +251,9 @@ TEST_F(LivePast, ARemovedGatewaysOutageIsKeptAndEndsWithoutItsReturn) {
     ASSERT_EQ(moment(55)["alarms"].size(), 1U);
     builder.plant.directory.devices.erase(builder.plant.directory.devices.begin() + 2);
     builder.plant.positions.erase(builder.plant.positions.begin() + 2);
-    apply();
-    run_for(5s);
+    ++builder.plant.directory.version;
+    administrator.emplace(simulation.value(), builder.plant.directory);
+    run_for(7s);
 
     ASSERT_EQ(moment(55)["alarms"].size(), 1U);
     EXPECT_EQ(listed()["devices"][moment(55)["alarms"][0]["blame"].get<std::size_t>()]["at"], json({-10, 0}));

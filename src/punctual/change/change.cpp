@@ -29,6 +29,27 @@ struct OpenTrial {
     static auto fields(auto& self) { return std::tie(self.before); }
 };
 
+/// In the state folder while a gateway is being removed, for a later run that has to judge whether it may go.
+struct SoundFlows {
+    static constexpr std::string_view file = "apply.leaver";
+    static constexpr std::string_view heading = "punctual leaver 1\n";
+    std::string leaver;
+    std::vector<FlowId> flows;  ///< Those that had their promise while it had its cell.
+    static auto fields(auto& self) { return std::tie(self.leaver, self.flows); }
+};
+
+/// A state folder from a backup does not know, and any flow may have been sound.
+std::vector<FlowId> sound_with(const std::string& leaver, const live::StateFolder& state, const Directory& wanted) {
+    const live::Path file = state.root / SoundFlows::file;
+    const SoundFlows noted = fs::exists(file) ? host::read_setup<SoundFlows>(file) : SoundFlows{};
+    const std::set<FlowId> sound(noted.flows.begin(), noted.flows.end());
+    std::vector<FlowId> flows;
+    for (const FlowEntry& flow : wanted.flows) {
+        if (noted.leaver != leaver || sound.contains(flow.spec.id)) flows.push_back(flow.spec.id);
+    }
+    return flows;
+}
+
 net::Descriptor lock(const live::StateFolder& state) {
     if (fs::exists(state.scenario_mark())) {
         throw BadInput("this plant plays a scenario, whose record is judged against the plant as it started");
@@ -37,13 +58,17 @@ net::Descriptor lock(const live::StateFolder& state) {
 }
 
 /// Without one, no number is known to be free, and no change could be confirmed.
-void require_majority(const live::GatewayLists& lists, const Directory& known) {
+void require_majority(const live::GatewayLists& lists, const Directory& known, bool recalls_leaver) {
     const live::Voters members = lists.members(known);
     const std::vector<std::string> unread = lists.unread(members);
-    if (lists.is_complete(members) && lists.has_majority(members)) return;
+    if (lists.is_complete(members) && (recalls_leaver || lists.has_majority(members))) return;
+    const std::optional<GatewayChange>& open = lists.directory().membership.change;
+    const bool may_recall =
+        open && open->stage == GatewayChange::Stage::leaving && 2 * unread.size() < members.names.size();
     throw std::runtime_error(fmt::format(
-        "a change needs a majority of the gateways, with disks that have caught up. Run this again when {} can answer",
-        fmt::join(unread, ", ")));
+        "a change needs a majority of the gateways, with disks that have caught up. Run this again when {} can answer, "
+        "on a new machine if need be{}",
+        fmt::join(unread, ", "), may_recall ? fmt::format(", or with {}'s row put back", open->gateway) : ""));
 }
 
 std::string in_words(const std::optional<Position>& position) {
@@ -62,10 +87,13 @@ Change::Change(net::Loop& loop, live::StateFolder state, net::Credential command
     const bool dry_run = options_.dry_run;
     administrator_.follow(trial_.directory());
     const live::GatewayLists lists = administrator_.read(trial_.directory());
-    if (!dry_run || lists.empty()) require_majority(lists, trial_.directory());
     running_ = lists.directory();
+    const bool recalls_leaver =
+        recall(running_, gateway_names(loaded_.directory), administrator_.reports()).has_value();
+    if (!dry_run || lists.empty()) require_majority(lists, trial_.directory(), recalls_leaver);
     known_ = live::learn(state_, lists);
-    trial_.await_version(running_.version);
+    // Without a majority, clients may never be told of it.
+    if (!recalls_leaver && lists.has_majority(lists.members(running_))) trial_.await_version(running_.version);
     const Directory written = load_numbering(state_.root / live::numbering_file).directory;
     files_outdated_ = written.version != known_.directory.version || !same_lists(written, known_.directory);
     Mistakes impossible = impossible_changes(running_, loaded_.directory);
@@ -151,7 +179,7 @@ Outcome Change::apply(Duration watch) {
 
     // A stolen device's removal must not wait for another row's trial.
     Outcome outcome;
-    put_in_force(outcome);
+    put_in_force(outcome, recall(known_.directory, gateway_names(wanted_), administrator_.reports()));
     resumed.empty() ? close_trial() : open_trial(resumed);
     outcome.limits_replaced = live::write_load_limits(state_, loaded_);
     await_channels(outcome);
@@ -242,9 +270,11 @@ void Change::keep(std::size_t row, std::string reason, Outcome& outcome) {
 
 void Change::await_channels(Outcome& outcome) {
     if (changed_channels_.empty()) return;
-    const auto has_changed = [&](const auto& report) { return report.second.channels == wanted_.band.channels; };
+    const auto has_changed = [&](const auto& report) {
+        return report.second.progress.channels == wanted_.band.channels;
+    };
     const net::MachineTime began = net::machine_now();
-    for (bool has_said = false; std::ranges::none_of(administrator_.progress(), has_changed); trial_.pause()) {
+    for (bool has_said = false; std::ranges::none_of(administrator_.reports(), has_changed); trial_.pause()) {
         const Duration waited = net::machine_now() - began;
         if (waited > worth_saying && !std::exchange(has_said, true))
             options_.say("Waiting for the mesh to change channels");
@@ -256,12 +286,10 @@ void Change::await_channels(Outcome& outcome) {
 
 void Change::change_gateways(Duration watch, Outcome& outcome) {
     std::set<std::string> wanted = gateway_names(wanted_);
-    if (wanted == gateway_names(known_.directory) && !known_.directory.membership.change) return;
+    if (wanted == gateway_names(known_.directory) && !known_.directory.membership.change && !running_.membership.change)
+        return;
     net::MachineTime stepped_at = net::machine_now();
     std::set<std::string> said;
-    // If an earlier run has moved the leaver's devices, any flow may have been sound before that.
-    std::vector<FlowId> sound;
-    for (const FlowEntry& flow : wanted_.flows) sound.push_back(flow.spec.id);
     std::string proven;
     const auto keep_gateway = [&](const std::string& gateway, const std::string& why) {
         wanted.insert(gateway);
@@ -270,21 +298,28 @@ void Change::change_gateways(Duration watch, Outcome& outcome) {
     };
     for (;; trial_.pause()) {
         if (trial_.directory().version > known_.directory.version) put_in_force(outcome);
-        const NextStep next = next_step(known_.directory, wanted, administrator_.progress());
-        if (std::holds_alternative<Finished>(next)) return set_aside_departed(state_, known_.directory);
+        const NextStep next = next_step(known_.directory, wanted, administrator_.reports());
+        if (const auto* finished = std::get_if<Finished>(&next)) {
+            fs::remove(state_.root / SoundFlows::file);
+            if (finished->copies_made) set_aside_departed(state_, known_.directory);
+            return;
+        }
         if (const auto* step = std::get_if<GatewayStep>(&next)) {
-            const bool runs = administrator_.progress().contains(step->gateway);
-            if (runs && step->stage == GatewayChange::Stage::leaving) sound = trial_.await_sound_flows(watch);
+            const bool runs = administrator_.reports().contains(step->gateway);
+            if (step->stage == GatewayChange::Stage::leaving) {
+                // A gateway that is off keeps no flow sound.
+                const SoundFlows sound{step->gateway, runs ? trial_.await_sound_flows(watch) : std::vector<FlowId>{}};
+                net::write_private_file(state_.root / SoundFlows::file, host::setup_text(sound));
+            }
             if (runs && step->stage == GatewayChange::Stage::retiring &&
                 std::exchange(proven, step->gateway) != step->gateway) {
-                const std::string lost = trial_.find_lost(sound, watch);
+                const std::string lost = trial_.find_lost(sound_with(step->gateway, state_, wanted_), watch);
                 if (!lost.empty() || trial_.interrupted())
                     keep_gateway(step->gateway, trial_.interrupted() ? stopped_text : lost);
                 stepped_at = net::machine_now();
                 continue;
             }
             put_in_force(outcome, *step);
-            options_.say(in_words(*step));
             if (step->stage == GatewayChange::Stage::catching_up) {
                 options_.say(fmt::format("Unless `punctual run` does so, start it from a copy of {}",
                                          state_.gateway(step->gateway).string()));
@@ -295,11 +330,12 @@ void Change::change_gateways(Duration watch, Outcome& outcome) {
             keep_gateway(stranded->gateway,
                          fmt::format("no other gateway can serve {}", fmt::join(stranded->devices, ", ")));
         } else {
-            const std::string& reason = std::get<Waiting>(next).reason;
+            const auto& [reason, cure] = std::get<Waiting>(next);
             const Duration waited = net::machine_now() - stepped_at;
             if (waited > worth_saying && said.insert(reason).second) options_.say("Waiting for " + reason);
             if (waited < options_.wait && !trial_.interrupted()) continue;
-            outcome.unfinished = fmt::format("It still waits for {}. Run this again to go on", reason);
+            outcome.unfinished = fmt::format("It still waits for {}. Run this again to go on{}{}", reason,
+                                             cure.empty() ? "" : ". ", cure);
             return;
         }
     }
@@ -326,6 +362,7 @@ void Change::put_in_force(Outcome& outcome, const std::optional<GatewayStep>& st
     outcome.rollout = roll_out(administrator_, state_, std::move(plant));
     known_ = next;
     trial_.await_version(outcome.rollout->version);
+    if (step) options_.say(in_words(*step));
 }
 
 std::vector<FlowId> Change::ids_of(const std::vector<std::size_t>& rows) const {

@@ -117,6 +117,8 @@ void Controller::Logic::handle(GatewayLink& from, const wire::Pulse& pulse) {
 }
 
 void Controller::Logic::handle(GatewayLink& from, const wire::Evidence& evidence) {
+    // Such a gateway may not know that it has left, and count disks that no history query reads.
+    if (has_left(directory, from.gateway)) return;
     flows.prefetch(evidence.arrivals);
     for (const Arrival& arrival : evidence.arrivals) {
         if (control::Flow* found = flows.find(arrival.flow)) {
@@ -177,7 +179,9 @@ void Controller::Logic::handle(GatewayLink& from, const wire::CheckpointsKept& k
 
 void Controller::Logic::handle(GatewayLink& from, const wire::Custody& custody) { reader_.on_custody(from, custody); }
 
-void Controller::Logic::handle(GatewayLink& /*from*/, const wire::NotesKept& kept) { around.notes.on_kept(kept); }
+void Controller::Logic::handle(GatewayLink& from, const wire::NotesKept& kept) {
+    if (!has_left(directory, from.gateway)) around.notes.on_kept(kept);
+}
 
 void Controller::Logic::handle(GatewayLink& /*from*/, const wire::LinkPage& page) {
     if (on_link_page) answers_.emplace_back(std::bind_front(std::exchange(on_link_page, {}), page));
@@ -235,9 +239,10 @@ void Controller::Logic::propose(Directory wanted) {
         throw std::invalid_argument(fmt::format("{} has another number: keep that, or take a new name", name));
     if (!makes_sense(wanted))
         throw std::invalid_argument("a change needs two gateways, distinct numbers, and flows within their limits");
-    if (wanted.band != directory.band ||
-        ((wanted.membership != Membership{} || directory.membership.steps > 0) && !same_gateways(wanted, directory)))
-        throw std::invalid_argument("its gateways or channels are not those in force: start from `directory()`");
+    if (wanted.band != directory.band || !same_gateways(wanted, directory)) {
+        throw std::invalid_argument(
+            "its gateways or channels are not those in force: start from `directory()`, and leave those to `apply`");
+    }
     if (const FlowEntry* moved = moved_flow(wanted, directory))
         throw std::invalid_argument(fmt::format("{} has run with another device or direction", moved->name));
     if (const auto names = replace_revoked_keys(wanted, directory); !names.empty())

@@ -32,6 +32,12 @@ bool is_at_stage(const Directory& directory, GatewayChange::Stage stage) {
     return directory.membership.change && directory.membership.change->stage == stage;
 }
 
+bool has_left(const Directory& directory, Address gateway) {
+    const auto is_it = [&](const DeviceEntry& node) { return node.address == gateway && node.role == Role::gateway; };
+    return std::ranges::count(directory.past.departures, gateway, &Departure::address) > 0 &&
+           std::ranges::none_of(directory.devices, is_it);
+}
+
 bool same_gateways(const Directory& one, const Directory& other) {
     return one.membership.steps == other.membership.steps && one.membership.change == other.membership.change &&
            gateways_by_name(one) == gateways_by_name(other);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "punctual/core/membership.hpp"
+
 namespace punctual {
 namespace {
 
@@ -80,12 +82,14 @@ void ListsExchange::advance(Instant now) {
     const Instant current_to = gateway_.quorum.current_to(now);
     if (gateway_.directory.follow_folder(current_to)) gateway_.on_change(now);
     if (!proposal_ || current_to < proposal_->since || !gateway_.quorum.majority_answered(proposal_->since)) return;
-    const Directory proposed = std::exchange(proposal_, std::nullopt)->directory;
-    // One that was made before the last change of gateways or channels would undo that.
+    Directory proposed = std::exchange(proposal_, std::nullopt)->directory;
+    // Only `apply` changes gateways or channels. A proposal from before its last change would undo that.
     const Directory& in_force = gateway_.directory.directory();
-    if (proposed.version > in_force.version && proposed.membership.steps == in_force.membership.steps &&
-        proposed.band == in_force.band)
-        adopt(now, proposed);
+    if (proposed.version <= in_force.version || !same_gateways(proposed, in_force) || proposed.band != in_force.band)
+        return;
+    proposed.membership = in_force.membership;
+    proposed.past.departures = in_force.past.departures;
+    adopt(now, proposed);
 }
 
 bool ListsExchange::fetch_newer(Instant now) {

@@ -23,17 +23,21 @@ bool Ring::Member::answers(Instant now) const { return answered && now - *answer
 void Ring::set_directory(const Directory& directory) {
     quorum_ = Quorum(directory);
     changing_ = changing_gateway(directory);
+    stage_.reset();
+    if (directory.membership.change) stage_ = directory.membership.change->stage;
+    is_listed_ = needs_last_resort_ = false;
     std::vector<Member> members;
     for (const DeviceEntry& device : directory.devices) {
         if (device.role != Role::gateway) continue;
         if (device.address == self_) {
             self_name_ = device.name;
+            is_listed_ = true;
             continue;
         }
         const Member* known = find(device.address);
         members.push_back(known != nullptr ? *known : Member{device.address});
         members.back().name = device.name;
-        members.back().is_new = !counts(device.address) && is_at_stage(directory, GatewayChange::Stage::catching_up);
+        members.back().is_new = is_changing(device.address) && stage_ == GatewayChange::Stage::catching_up;
     }
     std::sort(members.begin(), members.end(), [&](const Member& a, const Member& b) {
         return distance(self_, a.address) < distance(self_, b.address);
@@ -107,6 +111,18 @@ void Ring::watch(Instant now, const Holdings& held) {
             member.lost_at.reset();
         }
     }
+}
+
+void Ring::review_last_resort(Instant now, bool own_disk_works) {
+    if (stage_ != GatewayChange::Stage::retiring) return;
+    const auto peers = std::ranges::count_if(
+        others_, [&](const Member& member) { return member.works(now) && !is_changing(member.address); });
+    needs_last_resort_ = peers + (own_disk_works && !is_changing(self_) ? 1 : 0) < 2;
+}
+
+bool Ring::counts(Address gateway) const {
+    if (is_changing(gateway)) return stage_ == GatewayChange::Stage::leaving || needs_last_resort_;
+    return gateway == self_ ? is_listed_ : find(gateway) != nullptr;
 }
 
 void Ring::take_interest(Address address, Instant until) {

@@ -44,6 +44,8 @@ public:
     void on_pong(Instant now, Address from, const wire::Pong& pong);
     /// Pings the gateways that this one copies to, and those that should hold what it holds.
     void watch(Instant now, const Holdings& held);
+    /// Lets a retiring gateway's disk count for as long as fewer than two others work.
+    void review_last_resort(Instant now, bool own_disk_works);
     /// Watches this one too, for a while.
     void take_interest(Address address, Instant until);
 
@@ -64,8 +66,12 @@ public:
     [[nodiscard]] const std::vector<Member>& others() const { return others_; }
     [[nodiscard]] Address self() const { return self_; }
     [[nodiscard]] const Quorum& quorum() const { return quorum_; }
-    /// Whether a copy on that gateway's disk is one of the two that a batch needs: not while it is added or removed.
-    [[nodiscard]] bool counts(Address gateway) const { return gateway != changing_; }
+    /// Whether that gateway is being added or removed. Homes are laid out without it.
+    [[nodiscard]] bool is_changing(Address gateway) const { return gateway == changing_; }
+    /// Whether a copy on that gateway's disk is one of the two that a batch needs. The disk of a gateway that is off
+    /// the lists never is, nor is a newcomer's. A leaver's is while it has a vote, and after that only as a last
+    /// resort.
+    [[nodiscard]] bool counts(Address gateway) const;
     [[nodiscard]] const Member* find(Address address) const;
     [[nodiscard]] std::string name_of(Address address) const;
     /// The other working gateways that should hold `origin`'s batches: its home, and past that enough to make two.
@@ -81,7 +87,10 @@ private:
     Outlet<wire::ToPeer>& outlet_;
     std::vector<Member> others_;
     Quorum quorum_;
+    bool is_listed_ = false;
     std::optional<Address> changing_;
+    std::optional<GatewayChange::Stage> stage_;
+    bool needs_last_resort_ = false;
 };
 
 }  // namespace punctual

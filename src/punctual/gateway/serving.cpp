@@ -44,10 +44,11 @@ std::string why_not_ready(Instant now, const BatchLog& log, const Ring& ring) {
     const auto peers = std::count_if(ring.others().begin(), ring.others().end(), [&](const Ring::Member& member) {
         return member.works(now) && ring.counts(member.address);
     });
+    const bool is_listed = ring.quorum().has_vote(ring.self()) || ring.is_changing(ring.self());
+    if (!is_listed) return "it has been removed from the plant: switch it off";
     if (!ring.counts(ring.self()))
         return peers >= 2 ? "" : "it is being added or removed, and reaches fewer than two gateways that work";
     if (peers >= (log.error() ? 2 : 1)) return {};
-    if (!ring.quorum().has_vote(ring.self())) return "it has been removed from the plant: switch it off";
     if (log.error()) return "its disk has failed (" + *log.error() + "), and it reaches fewer than two that work";
     return "it reaches no other gateway with a working disk";
 }

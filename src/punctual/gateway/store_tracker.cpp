@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "punctual/core/membership.hpp"
 #include "punctual/gateway/adoption.hpp"
 
 namespace punctual {
@@ -116,6 +117,21 @@ void StoreTracker::set_directory(const Directory& directory) {
     }
     name_ = names_[address_];
     has_news_ = true;
+    follow_newcomer(directory);
+}
+
+// A newcomer's disk counts for no row, so it takes none away. More steps than these may have made it a member between.
+void StoreTracker::follow_newcomer(const Directory& directory) {
+    const std::uint32_t steps = directory.membership.steps;
+    if (newcomer_ && !is_listed(*newcomer_) && steps <= newcomer_at_step_ + 2) {
+        for (const StoreId id : retire_unlisted(kept_.table)) {
+            const StoreRecord* store = find_store(kept_.table, id);
+            if (store->address == newcomer_ && store->gone)
+                merge(kept_.table, id, {store->gone->span, GoneStore::State::returned});
+        }
+    }
+    newcomer_ = is_at_stage(directory, GatewayChange::Stage::catching_up) ? changing_gateway(directory) : std::nullopt;
+    newcomer_at_step_ = steps;
 }
 
 void StoreTracker::take_over() {
@@ -233,7 +249,7 @@ void StoreTracker::on_offer(Instant now, Address from, const wire::Offer& offer)
     for (const StoreId id : retire_unlisted(kept_.table)) gone_dates_.on_gone(id, now);
     for (const auto& [peer, mark] : marks_.witnessed()) note_last_seen(mark);
     if (offer.mark && offer.mark->address == from) marks_.witness(*offer.mark, offer.checked_mark);
-    if (offer.mark && is_live(offer.mark->store)) second_copies_.confirm(offer.taken);
+    if (offer.mark && is_live(offer.mark->store) && from != newcomer_) second_copies_.confirm(offer.taken);
     inherit_trims();
     review();
 }

@@ -124,6 +124,7 @@ private:
     void succeed_earlier_store();
     /// Returns the stores that it has found gone.
     std::vector<StoreId> retire_unlisted(StoreTable& table) const;
+    void follow_newcomer(const Directory& directory);
     void follow_clock();
     void inherit_trims();
     void make_second_copies();
@@ -146,6 +147,8 @@ private:
     const PlantClock& clock_;
     Address address_;
     std::string name_;
+    std::optional<Address> newcomer_;  ///< The gateway that is catching up after being added.
+    std::uint32_t newcomer_at_step_ = 0;
     std::vector<Address> listed_;
     std::map<Address, std::string> names_;  ///< Of the gateways that are listed, or have been.
     std::uint64_t lists_version_ = 0;

@@ -31,6 +31,8 @@ struct WiredSide::Parts {
     /// Does what is due. It ends every event.
     void advance(Instant now);
     void tick(Instant now);
+    /// While a gateway is being added or removed.
+    void review_change(Instant now);
     /// The disk has only the block, so that a fast flow does not keep it busy.
     void keep_block_of(const wire::Checkpoint& news);
     void share_blocks(Instant now);

@@ -56,6 +56,7 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
 
 void WiredSide::Parts::advance(Instant now) {
     lists.advance(now);
+    if (directory.directory().membership.change) review_change(now);
     if (now >= tick_at) tick(now);
     if (now >= replicator.next_wakeup()) replicator.on_wakeup(now);
     if (now >= repair.next_wakeup()) repair.on_wakeup(now);
@@ -63,6 +64,14 @@ void WiredSide::Parts::advance(Instant now) {
     checkpoints.advance(now);
     log.flush(now);
     administrators.report(now);
+}
+
+void WiredSide::Parts::review_change(Instant now) {
+    const bool own_disk_works = log.health_as_keeper(now) != wire::DiskHealth::failed;
+    ring.review_last_resort(now, own_disk_works);
+    // While a gateway is away, the others may put new rows on the leaver's disk. Having been level proves nothing then.
+    const auto is_away = [&](const Ring::Member& peer) { return !peer.works(now) && !ring.is_changing(peer.address); };
+    if (!own_disk_works || std::ranges::any_of(ring.others(), is_away)) repair.on_directory();
 }
 
 void WiredSide::Parts::tick(Instant now) {
@@ -105,7 +114,7 @@ void WiredSide::Parts::tick(Instant now) {
 wire::ChangeProgress WiredSide::Parts::progress(Instant now) const {
     if (!directory.is_announced()) return {};
     const auto has_given_all = [&](const Ring::Member& member) {
-        return repair.is_level_with(member.address) || (!ring.counts(member.address) && !member.works(now));
+        return repair.is_level_with(member.address) || (ring.is_changing(member.address) && !member.works(now));
     };
     Coverage mesh = ports.mesh.coverage(now);
     return {.lists = directory.stamp(),
@@ -148,7 +157,7 @@ void WiredSide::Parts::report(Instant now, const std::string& not_ready) {
     if (counters.trouble.empty() && log.health(now) == wire::DiskHealth::slow) counters.trouble = "its disk is slow";
     if (counters.trouble.empty() && !counters.serving) counters.trouble = "it can't reach the controller";
     if (counters.trouble.empty()) counters.trouble = stores.repair_trouble();
-    if (counters.trouble.empty() && !ring.counts(config.address))
+    if (counters.trouble.empty() && ring.is_changing(config.address))
         counters.trouble = "it is being added or removed, and has no cell until `punctual apply` has finished";
 }
 

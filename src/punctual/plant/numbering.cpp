@@ -81,7 +81,10 @@ Numbering renumber(const Directory& loaded, const Numbering& previous, Mistakes 
     for (const std::string& cause : revise_formats(next.directory, previous.directory, now))
         mistakes.add("flows.csv", 0, cause);
     mistakes.throw_if_any();
-    next.directory.version = previous.directory.version + (same_lists(previous.directory, next.directory) ? 0 : 1);
+    // A step that passes over a stage passes over that stage's version too: see `GatewayStep::by_majority`.
+    const std::uint32_t steps = next.directory.membership.steps - previous.directory.membership.steps;
+    next.directory.version =
+        previous.directory.version + (same_lists(previous.directory, next.directory) ? 0 : std::max(steps, 1U));
     inherit_departures(next.directory, previous.directory);
     write_past(next);
     return next;

@@ -43,9 +43,9 @@ std::uint64_t Administrator::newest_version() const {
     return newest;
 }
 
-std::map<std::string, wire::ChangeProgress> Administrator::progress() const {
-    std::map<std::string, wire::ChangeProgress> all;
-    for (const auto& [id, link] : links_) all[link.gateway] = link.progress;
+std::map<std::string, wire::ListsSaved> Administrator::reports() const {
+    std::map<std::string, wire::ListsSaved> all;
+    for (const auto& [id, link] : links_) all[link.gateway] = link.report;
     return all;
 }
 
@@ -150,7 +150,7 @@ void Administrator::on_link_message(Instant /*now*/, LinkId link, ByteView messa
                    },
                    [&](wire::RenewalState& state) { renewals_[from.gateway] = std::move(state); },
                    [&](wire::ListsSaved& saved) {
-                       from.progress = saved.progress;
+                       from.report = saved;
                        saved_[from.gateway] = std::move(saved);
                    },
                },

@@ -33,7 +33,7 @@ public:
     /// Of the lists that any gateway has said that it has saved.
     [[nodiscard]] std::uint64_t newest_version() const;
     /// The last word of each gateway to which it has a link, by name.
-    [[nodiscard]] std::map<std::string, wire::ChangeProgress> progress() const;
+    [[nodiscard]] std::map<std::string, wire::ListsSaved> reports() const;
     /// Dials the gateways that these lists have added, too.
     void follow(const Directory& directory) { dialer_.follow(directory); }
 
@@ -41,7 +41,7 @@ private:
     struct Link {
         std::string gateway;
         bool has_read = false;
-        wire::ChangeProgress progress;
+        wire::ListsSaved report;
     };
 
     void on_link_up(Instant now, LinkId link, const Peer& peer) override;
