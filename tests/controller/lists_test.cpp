@@ -181,6 +181,49 @@ TEST_F(CommandedValve, IsNotGivenTermsThatTheGatewaysWouldDropWithoutAWord) {
     EXPECT_THROW(primary.controller.propose(changed), std::invalid_argument);
 }
 
+TEST_F(CommandedValve, IsGivenNoRowThatThePlantsFilesCouldNotHave) {
+    const auto refusal_of = [&](const std::function<void(FlowEntry&, Instrument&, ValueRange&)>& edit) -> std::string {
+        Directory changed = directory;
+        ++changed.version;
+        changed.ranges = {{valve, {0, 100}}};
+        changed.instruments.listed = {{.flow = valve, .watchdog = 2s, .fail_safe = {50}}};
+        edit(changed.flows[number(valve)], changed.instruments.listed[0], changed.ranges[0].range);
+        try {
+            primary.controller.propose(changed);
+        } catch (const std::invalid_argument& error) {
+            return error.what();
+        }
+        return {};
+    };
+    EXPECT_EQ(refusal_of([](auto&, auto&, auto&) {}), "");
+    EXPECT_THAT(refusal_of([](auto& flow, auto&, auto&) { flow.loop = "TT.\xb0"; }), HasSubstr("not UTF-8"));
+    EXPECT_THAT(refusal_of([](auto& flow, auto&, auto&) { flow.spec.period = 3s; }), HasSubstr("watchdog_ms"));
+    EXPECT_THAT(refusal_of([](auto& flow, auto&, auto&) { flow.spec.deadline = 90s; }), HasSubstr("deadline_ms"));
+    EXPECT_THAT(refusal_of([](auto&, auto&, auto& range) { range.max = 40; }), HasSubstr("over its max"));
+    EXPECT_THAT(refusal_of([](auto&, auto&, auto& range) { range.min = NAN; }), HasSubstr("no range"));
+    EXPECT_THAT(refusal_of([](auto&, auto& row, auto&) { row.description = "a\nb"; }), HasSubstr("line break"));
+    const auto new_flow = [&](const std::string& name, Address device, FlowId id = FlowId{9}) {
+        return refusal_of([&](auto& flow, auto&, auto&) {
+            std::tie(flow.name, flow.spec.device, flow.spec.id) = std::tie(name, device, id);
+        });
+    };
+    EXPECT_EQ(new_flow("PV-9.OUT", level_device), "");
+    EXPECT_THAT(new_flow("TT.\xb0", level_device), HasSubstr("not UTF-8"));
+    EXPECT_THAT(new_flow("=1+1", level_device), HasSubstr("formula"));
+    EXPECT_THAT(new_flow("PV-9.OUT", Address{0}), HasSubstr("is a gateway"));
+    EXPECT_THAT(new_flow("PV-9.OUT", level_device, FlowId{65'100}), HasSubstr("must be under"));
+}
+
+TEST_F(CommandedValve, GetsNoWatchdogTooShortForTheDeadlineThatItKeeps) {
+    Directory changed = directory;
+    ++changed.version;
+    changed.flows[number(valve)].spec.deadline = 2ms;
+    changed.instruments.listed = {{.flow = valve, .watchdog = 252ms}};
+    primary.controller.propose(changed);
+    run_for(1s);
+    EXPECT_EQ(directory.instruments.of(valve).watchdog, 310ms);
+}
+
 TEST_F(CommandedValve, GivesACommandNoMoreLifeThanTheAirCanExpress) {
     ASSERT_EQ(propose(primary, 60s), 60s);
     for (FakeGateway& gateway : gateways) gateway.commands.clear();

@@ -70,6 +70,15 @@ TEST_F(Lists, AGatewayThatIsOffThemDoesNotCountItsOwnDisk) {
     EXPECT_TRUE(cluster.handovers.empty());
 }
 
+TEST_F(Lists, NoProposalBreaksTheRulesButThoseInForceStillSpread) {
+    const Directory flawed = with_valve(first, "PV-\xb0", 2);
+    propose(flawed);
+    EXPECT_EQ(in_force(), first);
+    cluster.act(0, [&](WiredSide& side, Instant now) { side.follow(now, flawed); });
+    cluster.run_for(1s);
+    EXPECT_EQ(in_force(), flawed);
+}
+
 TEST_F(Lists, NorANumberWhoseNameHasGone) {
     Directory changed = first;
     changed.version = 2;

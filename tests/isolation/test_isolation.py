@@ -42,7 +42,7 @@ def forbidden_libraries(links: dict[str, set[str]], part: str) -> set[str]:
 def forbidden_headers(compiler: list[str], files: list[Path]) -> set[str]:
     def forbidden(header: Path) -> bool:
         if header.is_relative_to(PARTS):
-            return header.relative_to(PARTS).parts[0] not in PURE
+            return header.relative_to(PARTS).parts[0] not in (*PURE, "values")  # Built into core.
         return IO_HEADERS.search(str(header)) is not None
 
     return {header.name for header in header_closure(compiler, files) if forbidden(header)}

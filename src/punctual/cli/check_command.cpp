@@ -5,8 +5,7 @@
 
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/shared_options.hpp"
-#include "punctual/plant/limits.hpp"
-#include "punctual/plant/words.hpp"
+#include "punctual/plant/numbering.hpp"
 #include "punctual/values/json.hpp"
 
 namespace punctual::cli {
@@ -39,20 +38,6 @@ nlohmann::ordered_json as_read(const Plant& plant) {
     return json;
 }
 
-std::vector<std::string> overfull_devices(const Directory& directory) {
-    std::vector<std::size_t> counts(directory.devices.size());
-    for (const FlowEntry& flow : directory.flows)
-        counts[number(flow.spec.device)] += flow.spec.direction == Direction::down ? 2 : 1;
-    std::vector<std::string> mistakes;
-    for (std::size_t i = 0; i < counts.size(); ++i) {
-        if (counts[i] <= limits::flows_of_a_device) continue;
-        mistakes.push_back(fmt::format(
-            "flows.csv: device {} has {} flows, counting a valve's twice, but more than {} can't fit its 128 KiB",
-            shown(directory.devices[i].name), counts[i], limits::flows_of_a_device));
-    }
-    return mistakes;
-}
-
 class CheckCommand final : public Command {
 public:
     void declare(Arguments& arguments) override {
@@ -63,14 +48,17 @@ public:
 
     ExitStatus run() override {
         const Plant plant = plant_.load();
-        std::vector<std::string> mistakes = overfull_devices(plant.directory);
-        for (const std::string& file : scenarios_) {
+        std::vector<std::string> mistakes;
+        const auto attempt = [&](const auto& step) {
             try {
-                load_scenario(file, plant);
+                step();
             } catch (const BadInput& error) {
                 mistakes.emplace_back(error.what());
             }
-        }
+        };
+        // As the plant's first provisioning would.
+        attempt([&] { renumber(plant.directory, {}); });
+        for (const std::string& file : scenarios_) attempt([&] { load_scenario(file, plant); });
         if (!mistakes.empty()) throw BadInput(fmt::format("{}", fmt::join(mistakes, "\n")));
 
         if (json_) {

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include <sstream>
+#include <nlohmann/json.hpp>
 
 #include "punctual/net/credential_file.hpp"
 #include "punctual/net/tls.hpp"
@@ -50,13 +50,14 @@ Addresses read_addresses(const std::filesystem::path& file) {
 }
 
 std::string to_toml(const Addresses& addresses) {
-    toml::table gateways;
-    for (const auto& [name, endpoint] : addresses.gateways) gateways.insert(name, to_string(endpoint));
-    toml::table top{{"version", addresses_version}, {"gateways", std::move(gateways)}};
-    if (addresses.air) top.insert("air", to_string(*addresses.air));
-    std::ostringstream text;
-    text << top << '\n';
-    return text.str();
+    // toml++ 3.3 leaves a key with an apostrophe unquoted. Every JSON string is a TOML string.
+    const auto quoted = [](const std::string& text) { return nlohmann::json(text).dump(); };
+    std::string text = fmt::format("version = {}\n", addresses_version);
+    if (addresses.air) text += fmt::format("air = {}\n", quoted(to_string(*addresses.air)));
+    text += "\n[gateways]\n";
+    for (const auto& [name, endpoint] : addresses.gateways)
+        text += fmt::format("{} = {}\n", quoted(name), quoted(to_string(endpoint)));
+    return text;
 }
 
 Access read_access(const std::filesystem::path& folder) {

@@ -8,6 +8,7 @@
 #include "punctual/core/directory_sense.hpp"
 #include "punctual/core/lineage.hpp"
 #include "punctual/core/membership.hpp"
+#include "punctual/wire/list_rules.hpp"
 
 namespace punctual {
 namespace {
@@ -26,10 +27,15 @@ constexpr Duration blocking = 1ms;
 // After a break, the gateways' answers come one after another.
 constexpr Duration all_answer_within = 1s;
 
-void keep_old_pair(control::Flow& flow, FlowSpec& wanted, std::string obstacle) {
+void keep_old_pair(control::Flow& flow, FlowSpec& wanted, Instruments& instruments, std::string obstacle) {
     if (obstacle.empty()) return;
     wanted.deadline = flow.spec().deadline;
     wanted.q = flow.spec().q;
+    // A watchdog that was shortened with the deadline would trip on commands that are on time.
+    for (Instrument& instrument : instruments.listed) {
+        if (instrument.flow == wanted.id && instrument.watchdog > 0us)
+            instrument.watchdog = std::max(instrument.watchdog, wanted.period + wanted.deadline);
+    }
     flow.set_change_refused(std::move(obstacle));
 }
 
@@ -237,8 +243,9 @@ void Controller::Logic::propose(Directory wanted) {
         throw std::invalid_argument(words + ", and no number is given out twice");
     if (const std::string name = renumbered(wanted, directory); !name.empty())
         throw std::invalid_argument(fmt::format("{} has another number: keep that, or take a new name", name));
+    if (const std::string flaw = flaw_in(wanted, directory); !flaw.empty()) throw std::invalid_argument(flaw);
     if (!makes_sense(wanted))
-        throw std::invalid_argument("a change needs two gateways, distinct numbers, and flows within their limits");
+        throw std::invalid_argument("a change needs two gateways, distinct numbers, and a listed device for each flow");
     if (wanted.band != directory.band || !same_gateways(wanted, directory)) {
         throw std::invalid_argument(
             "its gateways or channels are not those in force: start from `directory()`, and leave those to `apply`");
@@ -252,7 +259,7 @@ void Controller::Logic::propose(Directory wanted) {
         control::Flow* found = flows.find(entry.spec.id);
         if (found == nullptr) continue;
         found->set_change_refused({});
-        keep_old_pair(*found, entry.spec, found->obstacle(entry.spec));
+        keep_old_pair(*found, entry.spec, wanted.instruments, found->obstacle(entry.spec));
     }
     proposed_ = wire::DirectoryUpdate{std::move(wanted)};
     proposal_checked_ = check_others_valves(proposed_->directory);
@@ -265,7 +272,7 @@ bool Controller::Logic::check_others_valves(Directory& wanted) {
         if (found == nullptr) continue;
         const std::optional<std::string> obstacle = found->rivals_obstacle(entry.spec);
         known = known && obstacle;
-        keep_old_pair(*found, entry.spec, obstacle.value_or(""));
+        keep_old_pair(*found, entry.spec, wanted.instruments, obstacle.value_or(""));
     }
     return known;
 }

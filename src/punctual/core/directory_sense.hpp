@@ -4,7 +4,7 @@
 
 namespace punctual {
 
-/// What the gateways and the mesh rely on. The plant's loader checks much more, and says what is wrong.
+/// What the gateways and the mesh rely on. New lists must keep to wire/list_rules.hpp too.
 bool makes_sense(const Directory& directory);
 
 }  // namespace punctual

@@ -9,6 +9,7 @@
 #include "punctual/core/lineage.hpp"
 #include "punctual/core/membership.hpp"
 #include "punctual/gateway/stored_messages.hpp"
+#include "punctual/wire/list_rules.hpp"
 
 namespace punctual {
 namespace {
@@ -152,6 +153,8 @@ void DirectoryKeeper::succeed(Directory next) {
     if (!replace_revoked_keys(next, *directory_).empty()) ++next.version;
     if (knows_who_leaves_) inherit_departures(next, *directory_);
     inherit(next, *directory_);
+    // A sensor with an old file then goes unheard, but lists that fit no message would shut every client out.
+    if (!next.past.deadlines.empty() && !flaw_in_size(next).empty()) next.past.deadlines.clear();
     put_in_force(std::make_shared<const Directory>(std::move(next)));
     save();
 }

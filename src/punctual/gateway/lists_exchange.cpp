@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "punctual/core/membership.hpp"
+#include "punctual/wire/list_rules.hpp"
 
 namespace punctual {
 namespace {
@@ -59,6 +60,10 @@ void ListsExchange::on_proposal(Instant now, const Directory& proposed) {
     gateway_.quorum.poll(now);
 }
 
+void ListsExchange::take_change(Instant now, const Directory& newer) {
+    if (flaw_in(newer, gateway_.directory.directory()).empty()) adopt(now, newer);
+}
+
 void ListsExchange::adopt(Instant now, const Directory& newer) {
     if (!gateway_.directory.adopt(newer)) return;
     gateway_.on_change(now);
@@ -89,7 +94,7 @@ void ListsExchange::advance(Instant now) {
         return;
     proposed.membership = in_force.membership;
     proposed.past.departures = in_force.past.departures;
-    adopt(now, proposed);
+    take_change(now, proposed);
 }
 
 bool ListsExchange::fetch_newer(Instant now) {

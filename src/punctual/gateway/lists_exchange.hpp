@@ -41,8 +41,8 @@ public:
     void on_folder(Instant now, const Directory& given);
     /// A controller sends its change again until it is confirmed.
     void on_proposal(Instant now, const Directory& proposed);
-    /// An administrator has read a quorum itself.
-    void adopt(Instant now, const Directory& newer);
+    /// An administrator has read a quorum itself. Lists that break the rules are ignored.
+    void take_change(Instant now, const Directory& newer);
     void on_written();
     /// Takes the lists that have been waiting, if it can. Call it before a client is served, and after each event.
     void advance(Instant now);
@@ -60,6 +60,8 @@ private:
 
     /// Asks one peer at a time, since in a large plant each would send megabytes. Returns whether any is ahead.
     bool fetch_newer(Instant now);
+    /// A peer's lists are taken whatever the rules say, since an earlier release may have put them in force.
+    void adopt(Instant now, const Directory& newer);
     void confirm();
 
     Neighbours gateway_;

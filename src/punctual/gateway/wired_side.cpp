@@ -37,7 +37,7 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
                       revocations,
                       renewals,
                       quorum,
-                      std::bind_front(&ListsExchange::adopt, &lists),
+                      std::bind_front(&ListsExchange::take_change, &lists),
                       [this] { return checkpoints.flows_used(); }}),
       started_at(now),
       tick_at(now),

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <boost/locale/encoding_utf.hpp>
 #include <cmath>
 #include <cstring>
 #include <fstream>
@@ -61,24 +60,18 @@ std::optional<std::size_t> Place::look_up(std::string_view kind, std::string_vie
 }
 
 void Place::check_name(std::string_view kind, std::string_view name) const {
-    const auto refuse = [&](const std::string& why) { blame(fmt::format("{} name {} {}", kind, shown(name), why)); };
-    if (name.size() > limits::name_bytes) {
-        refuse(fmt::format("is longer than {} bytes", limits::name_bytes));
-    } else if (boost::locale::conv::utf_to_utf<char>(std::string(name)) != name) {
-        refuse("is not UTF-8; save the file as \"CSV UTF-8\"");
-    } else if (std::ranges::any_of(name, [](unsigned char letter) { return std::iscntrl(letter) != 0; })) {
-        refuse("has a line break, tab or other control character");
-    } else if (name.find_first_of("=+-@") == 0) {
-        refuse("begins with = + - or @, which spreadsheets take for a formula");
-    }
+    const std::string flaw = flaw_in_name(name);
+    if (flaw.empty()) return;
+    blame(fmt::format("{} name {} {}{}", kind, shown(name), flaw,
+                      is_utf8(name) ? "" : "; save the file as \"CSV UTF-8\""));
 }
 
 void Place::check_file_name(std::string_view kind, std::string_view name) const {
-    if (name.find_first_of("/\\") == std::string_view::npos && !name.starts_with('.')) return;
-    blame(fmt::format("{} name {} also names files, so it cannot have / or \\ or begin with a dot", kind, shown(name)));
+    if (const std::string flaw = flaw_in_file_name(name); !flaw.empty())
+        blame(fmt::format("{} name {} {}", kind, shown(name), flaw));
 }
 
-std::optional<std::string> read_text(const std::filesystem::path& file, Mistakes& mistakes) {
+std::optional<std::string> read_text(const std::filesystem::path& file, Mistakes& mistakes, std::size_t most_bytes) {
     const auto refuse = [&](const std::string& cause) {
         mistakes.add(file.string(), 0, cause);
         return std::nullopt;
@@ -86,7 +79,7 @@ std::optional<std::string> read_text(const std::filesystem::path& file, Mistakes
     std::error_code error;
     const std::uintmax_t size = std::filesystem::file_size(file, error);
     if (error) return refuse("cannot be read: " + error.message());
-    if (size > limits::file_bytes) return refuse(fmt::format("is larger than {} MiB", limits::file_bytes >> 20));
+    if (size > most_bytes) return refuse(fmt::format("is larger than {} MiB", most_bytes >> 20));
     std::string text(size, '\0');
     if (!std::ifstream(file, std::ios::binary).read(text.data(), static_cast<std::streamsize>(size))) {
         return refuse("cannot be read: " + std::generic_category().message(errno));

@@ -47,14 +47,13 @@ struct Place {
     /// `kind` is what the names are, such as "device".
     [[nodiscard]] std::optional<std::size_t> look_up(std::string_view kind, std::string_view name,
                                                      const NameIndex& names) const;
-    /// Names go into records, file names, command lines and spreadsheets, and must be harmless in all of them.
     void check_name(std::string_view kind, std::string_view name) const;
-    /// What a name that becomes part of a path needs besides.
     void check_file_name(std::string_view kind, std::string_view name) const;
 };
 
 /// A UTF-8 file's text, without its byte-order mark.
-std::optional<std::string> read_text(const std::filesystem::path& file, Mistakes& mistakes);
+std::optional<std::string> read_text(const std::filesystem::path& file, Mistakes& mistakes,
+                                     std::size_t most_bytes = limits::file_bytes);
 void drop_byte_order_mark(std::string& text);
 
 }  // namespace punctual

@@ -12,6 +12,7 @@
 #include "punctual/plant/plant.hpp"
 #include "punctual/plant/words.hpp"
 #include "punctual/values/revisions.hpp"
+#include "punctual/wire/list_rules.hpp"
 
 namespace punctual {
 namespace {
@@ -87,6 +88,7 @@ Numbering renumber(const Directory& loaded, const Numbering& previous, Mistakes 
         previous.directory.version + (same_lists(previous.directory, next.directory) ? 0 : std::max(steps, 1U));
     inherit_departures(next.directory, previous.directory);
     write_past(next);
+    if (const std::string flaw = flaw_in(next.directory); !flaw.empty()) throw BadInput("flows.csv: " + flaw);
     return next;
 }
 

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/algorithm/hex.hpp>
 #include <nlohmann/json.hpp>
 
 #include "punctual/plant/mistakes.hpp"
@@ -58,6 +59,17 @@ void upgrade_from_2(nlohmann::json& json) {
     json["format"] = 3;
 }
 
+/// Changes every key and string.
+nlohmann::json with_texts(const nlohmann::json& json,
+                          std::string (*change)(const std::string&)) {  // NOLINT(misc-no-recursion)
+    if (json.is_string()) return change(json);
+    if (!json.is_structured()) return json;
+    nlohmann::json changed(json.type());
+    for (const auto& [key, value] : json.items())
+        (json.is_object() ? changed[change(key)] : changed.emplace_back()) = with_texts(value, change);
+    return changed;
+}
+
 // A gap or a repeat would make `renumber` give one number to two names.
 bool counts_up_from(std::size_t first, const std::map<std::string, std::uint16_t>& given) {
     std::vector<bool> seen(given.size());
@@ -81,13 +93,22 @@ std::string to_text(const Numbering& numbering) {
     }
     if (numbering.directory.instruments != Instruments{}) json["instruments"] = numbering.directory.instruments;
     if (const ChannelList& band = numbering.directory.band; band.changes > 0) json["band"] = band;
-    return json.dump();
+    try {
+        return json.dump();
+    } catch (const nlohmann::json::type_error&) {
+        // Releases up to 0.3.0 let a program propose a name that is not UTF-8, and a plant keeps every name for good.
+        return nlohmann::json{
+            {"in_hex", with_texts(json, [](const std::string& each) { return boost::algorithm::hex(each); })}}
+            .dump();
+    }
 }
 
 Numbering parse_numbering(std::string_view text, const std::string& source) {
     Numbering numbering;
     try {
         auto json = nlohmann::json::parse(text);
+        if (json.contains("in_hex"))
+            json = with_texts(json["in_hex"], [](const std::string& each) { return boost::algorithm::unhex(each); });
         if (json.at("format") == 2) upgrade_from_2(json);
         if (json.at("format") == 3) json["format"] = format_version;
         if (json.at("format") != format_version) {
@@ -107,6 +128,8 @@ Numbering parse_numbering(std::string_view text, const std::string& source) {
         if (json.contains("band")) json["band"].get_to(numbering.directory.band);
     } catch (const nlohmann::json::exception& error) {
         throw BadInput(fmt::format("{}: the plant's numbering is damaged: {}", source, error.what()));
+    } catch (const boost::algorithm::hex_decode_error&) {
+        throw BadInput(source + ": the plant's numbering is damaged: a name is not in hex");
     }
     const auto has_address = [&](const auto& entry) { return numbering.addresses.contains(entry.first); };
     if (!std::ranges::all_of(numbering.hardware, has_address) || !counts_up_from(0, numbering.addresses) ||
@@ -120,7 +143,8 @@ Numbering parse_numbering(std::string_view text, const std::string& source) {
 Numbering load_numbering(const std::filesystem::path& file) {
     if (!std::filesystem::exists(file)) return {};
     Mistakes mistakes;
-    const auto text = read_text(file, mistakes);
+    // The largest lists take several times as much here as in a user's file.
+    const auto text = read_text(file, mistakes, 16 * limits::file_bytes);
     mistakes.throw_if_any();
     return parse_numbering(*text, file.string());
 }
