@@ -233,7 +233,7 @@ void Bench::pulse() {
             word.stopped = gateway.saw_stop;
             word.mark = gateway.mark;
             word.peers_marks = gateway.peers_marks;
-            word.date = UtcTime{now.time_since_epoch()};
+            if (gateway.gives_date) word.date = UtcTime{now.time_since_epoch()};
             post(seat, LinkId{i}, word);
             if (!whole_second || !gateway.route_cost) continue;
             post(seat, LinkId{i},

@@ -60,6 +60,7 @@ private:
 struct FakeGateway {
     bool running = true;
     bool ready = true;
+    bool gives_date = true;
     bool loses_commands = false;
     std::optional<Duration> route_cost;
     std::optional<Duration> route_bound;

@@ -224,11 +224,10 @@ std::vector<HistoryRow> stored(const Bench& bench, RowKind kind) {
 TEST(Notes, AreDatedByTheGatewaysWhateverTheControllersClockSays) {
     Bench bench;
     const UtcTime began{bench.now.time_since_epoch()};
-    for (FakeGateway& gateway : bench.gateways) gateway.running = false;
+    for (FakeGateway& gateway : bench.gateways) gateway.gives_date = false;
     Seat& seat = bench.add({valve}, {.time_of_day = began + 1h});
-    bench.run_for(3s);
-    for (FakeGateway& gateway : bench.gateways) gateway.running = true;
     bench.admit(seat, valve);
+    for (FakeGateway& gateway : bench.gateways) gateway.gives_date = true;
     bench.command(seat);
     seat.controller.close(valve);
     bench.gateways[0].running = false;
