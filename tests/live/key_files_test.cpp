@@ -17,6 +17,17 @@ TEST(KeyFiles, NeverGoBackAndServeNoOtherPlant) {
     EXPECT_THROW(read_keys(folder.path(), Key{2}), std::runtime_error);
 }
 
+TEST(KeyFiles, OutlastAnOlderFolderThatIsCopiedOverThem) {
+    const ScratchFolder backup;
+    const ScratchFolder folder;
+    const PlantKeys first = PlantKeys{}.with_new_hop_key();
+    write_keys(backup.path(), Key{1}, first);
+    write_keys(folder.path(), Key{1}, first.next_stage(Key{3}));
+    copy(backup.path(), folder.path(),
+         std::filesystem::copy_options::overwrite_existing | std::filesystem::copy_options::recursive);
+    EXPECT_EQ(read_keys(folder.path(), Key{1}), first.next_stage(Key{3}));
+}
+
 TEST(KeyFiles, ADevicesFileFromBeforeRenewalsIsRead) {
     const ScratchFolder folder;
     Buffer bytes = encoded(DeviceEntry{"PT-1"});

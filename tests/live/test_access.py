@@ -60,7 +60,7 @@ class Access(ServingTest):
         client = self.commander("dcs")
         self.finish(run, interrupt=True)
         backup = shutil.copytree(self.state, self.scratch / "backup", ignore=shutil.ignore_patterns("*.sock"))
-        self.punctual("credential", "dcs", "--revoke")
+        self.assertIn("Not yet revoked", self.punctual("credential", "dcs", "--revoke", status=1))
         for name in GATEWAYS:
             self.assertTrue((self.state / "gateways" / name / "revoked.txt").stat().st_mode & 0o004)
         shutil.rmtree(self.state)

@@ -7,10 +7,11 @@ import time
 import urllib.request
 from pathlib import Path
 
-from live_plant import GATEWAYS, ServingTest, eventually
+from live_plant import eventually
+from spread_plant import SpreadTest
 
 
-class RenewalTest(ServingTest):
+class RenewalTest(SpreadTest):
     def start_watch(self, *options: str | Path) -> subprocess.Popen[str]:
         watch = self.start("watch", "PT-1.PV", "--json", *options)
         assert watch.stdout
@@ -24,21 +25,6 @@ class RenewalTest(ServingTest):
         serials = [line["serial"] for line in map(json.loads, watch.stdout) if line["event"] == "reading"]
         self.assertGreater(len(serials), 10)
         self.assertEqual(serials, list(range(serials[0], serials[-1] + 1)))
-
-    def copy(self, part: str) -> Path:
-        """Stands for the part's own machine."""
-        return Path(shutil.copytree(self.state / part, self.scratch / "machines" / part, dirs_exist_ok=True))
-
-    def spread(self) -> dict[str, subprocess.Popen[str]]:
-        self.provision()
-        self.metrics = self.free_port()
-        self.start("air", self.plant, "--folder", self.copy("air"))
-        self.start("devices", self.copy("devices"))
-        gateways = {name: self.start("gateway", self.copy(f"gateways/{name}"),
-                                     *(["--metrics", str(self.metrics)] if name == "GW-1" else []))
-                    for name in GATEWAYS}
-        eventually(self.readings)
-        return gateways
 
 
 class Certificates(RenewalTest):
@@ -92,8 +78,12 @@ class Certificates(RenewalTest):
         self.assertIn("retired authority", self.punctual("watch", "--for=1", "--access", stolen, status=3))
         self.finish(run, interrupt=True)
         self.assertIn("while the plant runs", self.punctual("renew", "hop-key", status=3))
-        self.punctual("renew", "authority")
+        self.assertIn("Nothing has changed", self.punctual("renew", "authority", status=1))
+        stolen = self.copy("clients/operator")
+        self.punctual("renew", "authority", "--stolen", "--watch", "1", status=1)
         self.run_plant()
+        self.assertIn("retired authority", self.punctual("watch", "--for=1", "--access", stolen, status=3))
+        self.punctual("renew", "authority", "--stolen")
 
 
 class Keys(RenewalTest):

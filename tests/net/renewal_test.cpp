@@ -24,7 +24,8 @@ protected:
         bool heard = false;
         const auto listening = listen_tls(loop, listener, port.endpoint(), [&](auto link) {
             accepted = std::move(link);
-            accepted->start({});
+            before_start();
+            accepted->start({{}, [this](const std::string& reason) { ended_at_listener = reason; }});
             accepted->send({});
         });
         dialled.reset();
@@ -56,6 +57,8 @@ protected:
     std::unique_ptr<Link> accepted;
     std::unique_ptr<Link> dialled;
     std::string failure;
+    std::string ended_at_listener;
+    std::function<void()> before_start = [] {};
 };
 
 TEST_F(Renewal, AnExpiredCertificateIsRefusedAtEitherEnd) {
@@ -94,6 +97,36 @@ TEST_F(Renewal, ALinkEndsIfItsOtherEndKeepsTheRetiredAuthority) {
     ASSERT_EQ(call(give(first, gateway), issue(first, reader)), "");
     give(second_alone, gateway);
     await([&] { return !failure.empty(); });
+}
+
+TEST_F(Renewal, AFileNeverBringsBackAnAuthorityThatWasDropped) {
+    const Credential listener = give(second_alone, gateway);
+    const std::uint64_t serial = facts_of(give(second, gateway)).serial;
+    await([&] { return facts_of(listener.current()).serial == serial; });
+    EXPECT_THAT(call(listener, issue(first, reader)), HasSubstr("retired authority"));
+}
+
+TEST_F(Renewal, AGatewayLearnsOfARetirementFromAGatewayAndEndsItsLinksBeforeAnyMessage) {
+    const Credential behind = give(second, gateway);
+    ASSERT_EQ(call(behind, give(second_alone, reader)), "");
+    ASSERT_EQ(call(behind, issue(first, reader)), "");
+    const auto retired_link = std::move(accepted);
+    const auto its_other_end = std::move(dialled);
+
+    const ScratchFolder other_machine;
+    write_private_file(other_machine.path() / "pem", issue(second_alone, gateway).pem);
+    call(Credential{.file = std::make_shared<CredentialFile>(other_machine.path() / "pem")}, behind);
+    EXPECT_THAT(ended_at_listener, HasSubstr("retired authority"));
+    EXPECT_FALSE(trusts_former_authority(behind.current()));
+}
+
+TEST_F(Renewal, AHandshakeThatEndsAfterARetirementCarriesNoMessage) {
+    const Credential listener = give(first, gateway);
+    before_start = [&] {
+        give(second_alone, gateway);
+        listener.file->retire_before(1);
+    };
+    EXPECT_NE(call(listener, issue(first, reader)), "");
 }
 
 TEST_F(Renewal, AFileThatIsNoRenewalIsLeftAside) {

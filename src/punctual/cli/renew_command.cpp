@@ -5,6 +5,7 @@
 #include "punctual/live/provisioning/provision.hpp"
 #include "punctual/renewal/certificates.hpp"
 #include "punctual/renewal/keys.hpp"
+#include "punctual/renewal/standing.hpp"
 
 namespace punctual::cli {
 namespace {
@@ -31,7 +32,7 @@ public:
         const net::Descriptor lock = live::lock_for_change(state);
         renewal::GatewayPoll gateways(state, from_seconds(watch_s_));
         renewal::Certificates certificates(state, gateways, scaled(24h, days_));
-        if (what.empty()) return show(state, gateways, certificates);
+        if (what.empty()) return show(renewal::standing_of(state, gateways, certificates));
         try {
             what.ends_with("-key") ? renew(what, renewal::Keys(state, gateways)) : renew(what, certificates);
         } catch (const renewal::Unfinished& unfinished) {
@@ -43,9 +44,9 @@ public:
 
 private:
     void renew(const std::string& what, renewal::Certificates& certificates) const {
-        using enum renewal::Certificates::Retirement;
+        std::set<std::string> shut_out;
         if (what == "authority") {
-            certificates.renew_authority(stolen_ ? at_once : force_ ? after_waiting : when_unused);
+            shut_out = certificates.renew_authority({.force = force_, .stolen = stolen_});
             fmt::print("The authority is renewed, and the gateways no longer trust the old one.\n");
         } else {
             certificates.renew();
@@ -55,6 +56,7 @@ private:
             "If a client, the air or a devices' host runs from a copy of its folder, copy its new {} there.\n"
             "Back up the state folder.\n",
             net::date_of(certificates.by_folder().begin()->second.expires), client::credential_file);
+        name_shut_out(shut_out);
     }
 
     void renew(const std::string& what, renewal::Keys keys) const {
@@ -67,44 +69,16 @@ private:
             "The plant key, each device's key and the hop key are renewed.\n"
             "If devices run from copies of their files, copy those once more: they now lack the old keys.\n"
             "Back up the state folder.\n");
-        if (!left_out.empty()) fmt::print("Shut out until they have their files: {}.\n", renewal::some_of(left_out));
+        name_shut_out(left_out);
     }
 
-    static ExitStatus show(const live::StateFolder& state, renewal::GatewayPoll& gateways,
-                           const renewal::Certificates& certificates) {
-        std::multimap<std::string, wire::Certificate> in_use;
-        for (const auto& [gateway, answer] : gateways.ask()) {
-            for (const wire::Certificate& certificate : answer.folder.certificates)
-                in_use.emplace(certificate.holder, certificate);
-        }
-        bool is_due = false;
-        const auto until = [&](UtcTime expires) {
-            const bool soon = expires < net::utc_now() + net::expiry_notice;
-            is_due |= soon;
-            return fmt::format("until {}{}", net::date_of(expires), soon ? " (due)" : "");
-        };
-        const net::Credential authority{net::read_file(state.authority())};
-        fmt::print("authority: {}\n", until(net::facts_of(authority).expires));
-        for (const auto& [folder, facts] : certificates.by_folder()) {
-            std::string other;
-            for (auto [used, end] = in_use.equal_range(facts.holder.name); used != end; ++used) {
-                if (used->second.serial != facts.serial)
-                    other = ", but it still uses one " + until(used->second.expires);
-            }
-            fmt::print("{}: {}{}\n", folder.lexically_relative(state.root).string(), until(facts.expires), other);
-        }
-        const auto unfinished = [&](bool is_open, std::string_view what) {
-            if (is_open) fmt::print("`punctual renew {}` is unfinished: run it again.\n", what);
-            is_due |= is_open;
-        };
-        const auto trusts_former = [&](const auto& gateway) {
-            return net::trusts_former_authority(
-                {net::read_file(state.gateway(gateway.first) / client::credential_file)});
-        };
-        unfinished(net::trusts_former_authority(authority) || std::ranges::any_of(gateways.requests(), trusts_former),
-                   "authority");
-        unfinished(live::StateKeys(state).renewed.next.has_value(), "plant-key");
-        return is_due ? ExitStatus::broken : ExitStatus::ok;
+    static ExitStatus show(const renewal::Standing& standing) {
+        fmt::print("{}\n", fmt::join(standing.lines, "\n"));
+        return standing.needs_attention ? ExitStatus::broken : ExitStatus::ok;
+    }
+
+    static void name_shut_out(const std::set<std::string>& parts) {
+        if (!parts.empty()) fmt::print("Shut out until they have their files: {}.\n", renewal::some_of(parts));
     }
 
     LivePlantOptions plant_;

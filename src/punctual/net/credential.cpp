@@ -107,14 +107,18 @@ Credential Credential::current() const { return {file ? file->current().pem : pe
 
 Credential make_authority() { return make_root(0).text(); }
 
-Credential renew_authority(const Credential& authority) {
+Credential renew_authority(const Credential& authority, std::uint32_t generation_in_use) {
     const ParsedCredential former = parse(authority);
-    const std::uint32_t renewals = facts_of(authority).authority + 1;
+    const std::uint32_t renewals = std::max(facts_of(authority).authority, generation_in_use) + 1;
     ParsedCredential next = make_root(renewals);
     next.chain.push_back(certify(authority_named(renewals), next.key.get(), utc_now() + authority_life, &former));
     next.chain.insert(next.chain.end(), former.chain.begin() + 1, former.chain.end());
     next.authorities.insert(next.authorities.begin(), former.authorities.back());
     return next.text();
+}
+
+std::uint32_t oldest_authority(const Credential& credential) {
+    return facts_of(parse(credential).authorities.front().get()).authority;
 }
 
 bool trusts_former_authority(const Credential& credential) { return parse(credential).authorities.size() > 1; }

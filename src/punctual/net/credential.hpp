@@ -25,7 +25,7 @@ struct Identity {
     std::string name;
     Rights rights = Rights::reader;
     Address address{};              ///< Of a gateway.
-    std::uint32_t returns = 0;      ///< How often a gateway has been put back on the lists, or the authority renewed.
+    std::uint32_t returns = 0;      ///< How often a gateway has been put back on the lists; an authority's generation.
     std::vector<std::string> only;  ///< The loops and flows that a client is limited to. Empty for no limit.
 
     [[nodiscard]] bool may_command() const { return rights == Rights::commander || rights == Rights::controller; }
@@ -48,7 +48,7 @@ struct Credential {
 struct CertificateFacts {
     Identity holder;
     UtcTime expires;
-    std::uint32_t authority = 0;  ///< How often the plant's authority had been renewed when it signed this.
+    std::uint32_t authority = 0;  ///< The generation of the authority that signed it, which each renewal raises.
     std::uint64_t serial = 0;
 };
 
@@ -57,11 +57,16 @@ inline constexpr std::chrono::days certificate_life{730};
 inline constexpr std::chrono::days authority_life = 10 * certificate_life;
 /// Leaves a plant that changes things only a few times a year more than one occasion.
 inline constexpr std::chrono::days expiry_notice{180};
+/// A link lasts no longer than this once one end has taken up a credential that retires the other's authority.
+inline constexpr Duration retired_link_life = 3s;
 
 /// A new certificate authority, for one plant.
 Credential make_authority();
-/// Its successor, with a new key. Both are trusted by the credentials that the successor issues.
-Credential renew_authority(const Credential& authority);
+/// Its successor, with a new key. Both are trusted by the credentials that the successor issues. The successor's
+/// generation is above its own, and above `generation_in_use`.
+Credential renew_authority(const Credential& authority, std::uint32_t generation_in_use = 0);
+/// The generation of the oldest authority that it trusts.
+std::uint32_t oldest_authority(const Credential& credential);
 bool trusts_former_authority(const Credential& credential);
 Credential without_former_authority(const Credential& credential);
 

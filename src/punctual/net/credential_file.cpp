@@ -23,7 +23,11 @@ Credential read_credential(const std::filesystem::path& path) {
 }  // namespace
 
 CredentialFile::CredentialFile(const std::filesystem::path& path)
-    : path_(absolute(path)), current_(read_credential(path)), own_(facts_of(current_)) {}
+    : path_(absolute(path)),
+      taken_(read_credential(path).pem),
+      current_{taken_},
+      own_(facts_of(current_)),
+      oldest_authority_(net::oldest_authority(current_)) {}
 
 void CredentialFile::check(const Credential& renewed) {
     const std::scoped_lock lock(mutex_);
@@ -36,33 +40,54 @@ void CredentialFile::check(const Credential& renewed) {
 
 Credential CredentialFile::current() {
     const std::scoped_lock lock(mutex_);
-    if (machine_now() < read_at_ + reading_gap) return current_;
+    if (machine_now() >= read_at_ + reading_gap) read();
+    return current_;
+}
+
+void CredentialFile::read() {
     read_at_ = machine_now();
     try {
-        if (Credential read = read_credential(path_); read.pem != current_.pem) {
-            check(read);
-            own_ = facts_of(read);
-            current_ = std::move(read);
+        if (const Credential found = read_credential(path_); found.pem != taken_) {
+            check(found);
+            current_ = net::oldest_authority(found) < oldest_authority_ ? without_former_authority(found) : found;
+            own_ = facts_of(current_);
+            oldest_authority_ = net::oldest_authority(current_);
+            taken_ = found.pem;
         }
         trouble_.clear();
     } catch (const std::exception& error) {
         trouble_ =
             fmt::format("it goes on with the credential that it had, and not {}: {}", path_.string(), error.what());
     }
-    return current_;
 }
 
-std::vector<CertificateFacts> CredentialFile::certificates() {
+std::uint32_t CredentialFile::oldest_authority() {
+    const std::scoped_lock lock(mutex_);
+    return oldest_authority_;
+}
+
+bool CredentialFile::retire_before(std::uint32_t generation) {
+    const std::scoped_lock lock(mutex_);
+    if (generation > oldest_authority_) read();
+    if (std::min(generation, own_.authority) <= oldest_authority_) return false;
+    current_ = without_former_authority(current_);
+    oldest_authority_ = own_.authority;
+    return true;
+}
+
+std::vector<CertificateFacts> CredentialFile::certificates(const Ignored& ignored) {
     const std::scoped_lock lock(mutex_);
     current();
     std::vector all{own_};
-    for (const auto& [link, certificate] : peers_) all.push_back(certificate);
+    for (const auto& [link, peer] : peers_) {
+        if (!ignored || !ignored(peer.certificate.holder)) all.push_back(peer.certificate);
+    }
     return all;
 }
 
-std::string CredentialFile::warning() {
+std::string CredentialFile::warning(const Ignored& ignored) {
     const std::scoped_lock lock(mutex_);
-    const std::vector<CertificateFacts> all = certificates();
+    const std::vector<CertificateFacts> all = certificates(ignored);
     if (!trouble_.empty()) return trouble_;
     const CertificateFacts& first = *std::ranges::min_element(all, {}, &CertificateFacts::expires);
     if (first.expires < utc_now() + expiry_notice) {
@@ -76,14 +101,22 @@ std::string CredentialFile::warning() {
                        oldest->holder.name);
 }
 
-void CredentialFile::note_peer(const void* link, CertificateFacts certificate) {
+void CredentialFile::note_peer(const void* link, CertificateFacts certificate, std::function<void()> end_if_retired) {
     const std::scoped_lock lock(mutex_);
-    peers_[link] = std::move(certificate);
+    peers_[link] = {std::move(certificate), std::move(end_if_retired)};
 }
 
 void CredentialFile::forget_peer(const void* link) {
     const std::scoped_lock lock(mutex_);
     peers_.erase(link);
+}
+
+void CredentialFile::end_retired_links() {
+    const std::scoped_lock lock(mutex_);
+    // A link's end may destroy that link, and others too.
+    for (const auto& [link, peer] : std::map(peers_)) {
+        if (peers_.contains(link)) peer.end_if_retired();
+    }
 }
 
 }  // namespace punctual::net

@@ -38,6 +38,8 @@ public:
     /// them.
     void send_control(ByteView message) { state_->send(message, control_bit); }
     void on_control(const std::function<void(ByteView)>& handler) { state_->on_control = handler; }
+    /// Closes it, and calls `on_close` before it returns.
+    void end(const std::string& reason) { std::shared_ptr(state_)->fail(reason); }
 
 private:
     /// Marks one in its length.
@@ -86,6 +88,12 @@ private:
             closed_ = true;
             std::error_code ignored;
             stream_->lowest_layer().close(ignored);
+        }
+
+        void fail(const std::string& reason) {
+            if (closed_) return;
+            close();
+            if (handlers_.on_close) handlers_.on_close(reason);
         }
 
         [[nodiscard]] std::size_t backlog() const { return gathered_.size() + writing_.size(); }
@@ -159,12 +167,6 @@ private:
         void keep(ByteView rest) {
             std::memmove(incoming_.data(), rest.data(), rest.size());
             filled_ = rest.size();
-        }
-
-        void fail(const std::string& reason) {
-            if (closed_) return;
-            close();
-            if (handlers_.on_close) handlers_.on_close(reason);
         }
 
         std::shared_ptr<Stream> stream_;

@@ -12,6 +12,10 @@ namespace {
 constexpr std::size_t signature_bytes = 64;
 /// Two ends whose files are renewed together notice that up to a second apart.
 constexpr Duration time_to_show_renewal = 2s;
+static_assert(time_to_show_renewal + 2 * TcpWatch::period <= retired_link_life);
+/// A control message of this size is the generation of the oldest authority that its sender trusts.
+constexpr std::size_t generation_bytes = 4;
+constexpr const char* retired_text = "its certificate is from a retired authority";
 
 using Signing = std::unique_ptr<EVP_MD_CTX, Release<EVP_MD_CTX_free>>;
 using Binding = std::array<std::uint8_t, 32>;
@@ -46,11 +50,13 @@ public:
         const STACK_OF(X509)* sent = SSL_get_peer_cert_chain(session_);
         for (int i = 0; i < sk_X509_num(sent); ++i) chain.push_back(shared(sk_X509_value(sent, i)));
         set_peers_chain(std::move(chain));
-        link_.on_control([this](ByteView renewal) { take_renewal(renewal); });
+        link_.on_control([this](ByteView message) {
+            message.size() == generation_bytes ? take_oldest_authority(message) : take_renewal(message);
+        });
         link_.watch(TcpWatch::period, [this, tcp = TcpWatch(stream->next_layer().native_handle())]() mutable {
             follow_credential();
-            if (distrusted_at_ && machine_now() > *distrusted_at_ + time_to_show_renewal)
-                return std::optional<std::string>("its certificate is from a retired authority");
+            if (refused_ || (distrusted_at_ && machine_now() > *distrusted_at_ + time_to_show_renewal))
+                return std::optional<std::string>(retired_text);
             return tcp();
         });
     }
@@ -59,12 +65,19 @@ public:
     }
 
     void start(Handlers handlers) override {
+        // The other end can draw a handshake out until long after its authority was retired.
+        follow_credential();
+        refused_ = distrusted_at_.has_value();
+        if (refused_) handlers.on_message = [](ByteView /*message*/) {};
+        tell_oldest_authority();
         link_.start(
             {std::move(handlers.on_message), [on_close = std::move(handlers.on_close)](const std::string& reason) {
                  if (on_close) on_close(explained(reason));
              }});
     }
-    void send(ByteView message) override { link_.send(message); }
+    void send(ByteView message) override {
+        if (!refused_) link_.send(message);
+    }
     void flush() override { link_.flush(); }
     [[nodiscard]] std::size_t backlog() const override { return link_.backlog(); }
     [[nodiscard]] std::optional<Identity> peer() const override { return link_.peer(); }
@@ -73,7 +86,36 @@ private:
     void set_peers_chain(Chain chain) {
         peers_chain_ = std::move(chain);
         distrusted_at_.reset();
-        if (shown_.file) shown_.file->note_peer(this, facts_of(peers_chain_.front().get()));
+        if (shown_.file)
+            shown_.file->note_peer(this, facts_of(peers_chain_.front().get()), [this] { end_if_retired(); });
+    }
+
+    void end_if_retired() {
+        follow_credential();
+        if (distrusted_at_) link_.end(retired_text);
+    }
+
+    [[nodiscard]] bool joins_gateways() const {
+        return shown_.file && peer().value().rights == Rights::gateway &&
+               identity_of(SSL_get_certificate(session_)).rights == Rights::gateway;
+    }
+
+    void tell_oldest_authority() {
+        if (!joins_gateways()) return;
+        std::vector<std::uint8_t> message;
+        put_uint(message, shown_.file->oldest_authority(), generation_bytes);
+        link_.send_control(message);
+    }
+
+    /// It may destroy this link.
+    void take_oldest_authority(ByteView message) {
+        if (refused_ || !joins_gateways()) return;
+        const std::shared_ptr<CredentialFile> file = shown_.file;
+        const bool had_missed =
+            file->retire_before(static_cast<std::uint32_t>(ByteReader(message).take_uint(generation_bytes)));
+        // A gateway that rejoins is about to learn keys that were renewed meanwhile.
+        const bool rejoins = !std::exchange(has_been_told_, true);
+        if (had_missed || rejoins) file->end_retired_links();
     }
 
     void follow_credential() {
@@ -83,6 +125,7 @@ private:
         const ParsedCredential own = parse(shown_);
         if (!own.trusts(peers_chain_)) distrusted_at_ = distrusted_at_.value_or(machine_now());
         show_renewal(own);
+        tell_oldest_authority();
     }
 
     /// The new key's signature of the session, and then the chain as PEM.
@@ -116,6 +159,8 @@ private:
         } catch (const std::exception&) {
             return;  // It names no holder.
         }
+        // With its former certificate, the other end may have been unable to retire its own issuer.
+        tell_oldest_authority();
     }
 
     SSL* session_;
@@ -123,6 +168,8 @@ private:
     StreamLink<TlsStream> link_;
     Chain peers_chain_;
     std::optional<MachineTime> distrusted_at_;
+    bool refused_ = false;  ///< Its other end was distrusted from the start, so no message passes.
+    bool has_been_told_ = false;
 };
 
 }  // namespace

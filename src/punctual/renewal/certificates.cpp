@@ -4,9 +4,10 @@
 
 #include "punctual/gateway/revocations.hpp"
 #include "punctual/live/gateway/restart.hpp"
-#include "punctual/live/provisioning/consult.hpp"
+#include "punctual/live/provisioning/renewal_record.hpp"
 #include "punctual/live/provisioning/revoked_list.hpp"
 #include "punctual/plant/plant.hpp"
+#include "punctual/renewal/listening_calls.hpp"
 
 namespace punctual::renewal {
 namespace {
@@ -15,10 +16,11 @@ namespace fs = std::filesystem;
 
 net::Credential credential_in(const live::Path& folder) { return {net::read_file(folder / client::credential_file)}; }
 
-void require_done(const std::string& missing, std::string_view then) {
-    if (missing.empty()) return;
-    throw Unfinished(fmt::format("{}. Copy each one's {} from the state folder to its machine{}", missing,
-                                 client::credential_file, then));
+/// Whether the gateway uses that credential, and has stored that it will trust no older authority than that does.
+bool has_taken(const wire::FolderSecrets& folder, const net::Credential& credential) {
+    const std::uint32_t oldest = net::oldest_authority(credential);
+    return !folder.certificates.empty() && folder.certificates.front().serial == net::facts_of(credential).serial &&
+           folder.oldest_authority.value_or(oldest) >= oldest;
 }
 
 }  // namespace
@@ -28,6 +30,8 @@ std::map<live::Path, net::CertificateFacts> Certificates::by_folder() const {
     folders.insert(folders.end(), {state_.air(), state_.devices()});
     for (const auto& [gateway, request] : gateways_.requests()) folders.push_back(state_.gateway(gateway));
     const std::set<std::string> revoked = live::revoked_clients(state_);
+    // What the authority issues leads back to each earlier authority, which its own certificate does not.
+    const net::Credential own = live::access_with_authority(state_).credential;
     std::map<live::Path, net::CertificateFacts> found;
     for (const live::Path& folder : folders) {
         if (!fs::exists(folder / client::credential_file)) continue;
@@ -36,7 +40,7 @@ std::map<live::Path, net::CertificateFacts> Certificates::by_folder() const {
             net::CertificateFacts facts = net::facts_of(credential);
             const bool is_revoked =
                 folder.parent_path() == state_.clients() && revoked.contains(revoked_name(facts.holder.name));
-            if (!is_revoked && net::of_one_plant(credential, authority())) found[folder] = std::move(facts);
+            if (!is_revoked && net::of_one_plant(credential, own)) found[folder] = std::move(facts);
         } catch (const std::runtime_error& error) {
             throw BadInput(fmt::format("{}: {}", (folder / client::credential_file).string(), error.what()));
         }
@@ -53,66 +57,140 @@ void Certificates::reissue(const live::Path& folder, const net::Identity& holder
     net::write_private_file(folder / client::credential_file, net::issue(authority(), holder, life_).pem);
 }
 
-std::string Certificates::await_gateways(bool may_send, bool with_their_links) {
-    const std::set<std::string> local = live::local_gateways(state_);
-    std::map<std::string, net::CertificateFacts> wanted;
-    for (auto& [gateway, request] : gateways_.requests()) {
-        const net::Credential credential = credential_in(state_.gateway(gateway));
-        wanted[gateway] = net::facts_of(credential);
-        if (may_send && !local.contains(gateway)) request.credential = credential.pem;
+bool Certificates::is_current(const live::Path& folder) const {
+    const net::Credential credential = credential_in(folder);
+    const net::CertificateFacts facts = net::facts_of(credential);
+    return facts.authority == net::facts_of(authority()).authority && facts.expires > net::utc_now() &&
+           net::oldest_authority(credential) == net::oldest_authority(authority());
+}
+
+void Certificates::require_right_date() const {
+    if (net::facts_of(authority()).expires <= net::utc_now() || !gateways_.ask().empty()) return;
+    for (const std::string& refusal : refusals_by(state_, gateways_.silent({}))) {
+        if (refusal.find("this end's certificate has expired") == std::string::npos) continue;
+        throw BadInput(
+            fmt::format("the gateways take a certificate that is issued today, {}, for expired: set the date of this "
+                        "machine, or theirs",
+                        net::date_of(net::utc_now())));
     }
-    return gateways_.await([&](const GatewayPoll::Answers& answers) {
-        std::set<std::string> behind;
-        for (const auto& [gateway, own] : wanted) {
-            const auto answer = answers.find(gateway);
-            // One that starts from the state folder finds it there.
-            if (answer == answers.end() && local.contains(gateway) && !live::gateway_runs(state_.gateway(gateway)))
-                continue;
-            const auto in_use =
-                answer != answers.end() ? answer->second.folder.certificates : std::vector<wire::Certificate>{};
-            if (in_use.empty() || in_use.front().serial != own.serial) behind.insert(gateway);
-            for (const wire::Certificate& certificate : in_use) {
-                if (with_their_links && certificate.authority < own.authority) behind.insert(certificate.holder);
+}
+
+Certificates::Laggards Certificates::await(const Step& step) {
+    const std::uint32_t generation = net::facts_of(authority()).authority;
+    std::map<std::string, net::Credential> wanted;
+    for (auto& [gateway, request] : gateways_.requests()) {
+        wanted[gateway] = credential_in(state_.gateway(gateway));
+        // One that runs from the state folder finds it there.
+        request.credential = step.may_send && !live::gateway_runs(state_.gateway(gateway)) ? wanted[gateway].pem : "";
+    }
+    Laggards behind;
+    gateways_.await([&](const GatewayPoll::Answers& answers) {
+        behind = {gateways_.silent(answers)};
+        for (const auto& [gateway, answer] : answers) {
+            if (!has_taken(answer.folder, wanted.at(gateway))) behind.gateways.insert(gateway);
+            for (const wire::Certificate& certificate : answer.folder.certificates) {
+                if (step.with_their_links && certificate.authority < generation) behind.all.insert(certificate.holder);
             }
         }
-        return behind.empty() ? "" : "the new certificate is not yet in use at " + some_of(behind);
+        const bool done = behind.all.empty() && std::ranges::includes(step.excused, behind.gateways);
+        behind.all.insert(behind.gateways.begin(), behind.gateways.end());
+        return done ? "" : some_of(behind.all);
     });
+    return behind;
+}
+
+void Certificates::require_done(const Laggards& laggards, bool force, std::string_view then) const {
+    if (laggards.all.empty() || (force && gateways_.is_majority_without(laggards.gateways))) return;
+    std::set<std::string> unknown = laggards.all;
+    for (const auto& [folder, facts] : by_folder()) unknown.erase(facts.holder.name);
+    throw Unfinished(fmt::format(
+        "the new certificate is not yet in use at {}. {}Copy each one's {} from the state folder to its machine{}",
+        some_of(laggards.all),
+        unknown.empty() ? ""
+                        : fmt::format("This state folder lacks {}: issue each again with `punctual credential`. ",
+                                      some_of(unknown)),
+        client::credential_file, force ? ", and run this again. Even --force needs a majority of the gateways" : then));
 }
 
 void Certificates::renew() {
+    require_right_date();
     if (const UtcTime end = net::facts_of(authority()).expires; end < net::utc_now() + life_) {
         throw BadInput(fmt::format("the authority ends on {}, before these would: run `punctual renew authority`",
                                    net::date_of(end)));
     }
+    if (newest_authority(gateways_.ask()) > net::facts_of(authority()).authority)
+        throw BadInput("this state folder is from before an unfinished `punctual renew authority`: run that again");
     for (const auto& [folder, facts] : by_folder()) reissue(folder, facts.holder);
-    require_done(await_gateways(true, false), "");
+    require_done(await({}), false, "");
 }
 
-void Certificates::renew_authority(Retirement retirement) {
-    const auto certificates = by_folder();
-    const bool at_once = retirement == Retirement::at_once;
-    if (at_once || !net::trusts_former_authority(authority())) {
-        live::keep_plant_id(state_);
-        const net::Credential next = net::renew_authority(authority());
-        net::write_private_file(state_.authority(), (at_once ? net::without_former_authority(next) : next).pem);
-        gateways_.dial_again(state_);
+OpenRenewal Certificates::open_renewal() const {
+    if (net::trusts_former_authority(authority())) return OpenRenewal::planned;
+    return read_open_renewal(state_, net::facts_of(authority()).authority);
+}
+
+void Certificates::begin_or_resume(bool stolen) {
+    const GatewayPoll::Answers answers = gateways_.ask();
+    const net::CertificateFacts present = net::facts_of(authority());
+    const OpenRenewal kind = stolen ? OpenRenewal::after_theft : OpenRenewal::planned;
+    // The gateways are ahead of a backup from before an unfinished renewal. That renewal's key is lost, so its
+    // certificates must count as old ones.
+    const std::uint32_t in_use = newest_authority(answers);
+    if (open_renewal() == kind && in_use <= present.authority && present.expires > net::utc_now() + life_) return;
+
+    // The authority's only key is about to be replaced.
+    if (const auto silent = gateways_.silent(answers); !stolen && !gateways_.is_majority_without(silent)) {
+        const std::set<std::string> refusals = refusals_by(state_, silent);
+        throw Unfinished(
+            fmt::format("the authority is renewed while a majority of the gateways runs. Nothing has changed: run this "
+                        "again when {} can answer{}",
+                        some_of(silent), refusals.empty() ? "" : fmt::format(" ({})", *refusals.begin())));
     }
-    if (!at_once) {
-        for (const auto& [folder, facts] : certificates) {
-            if (facts.authority < net::facts_of(authority()).authority) reissue(folder, facts.holder);
-        }
-        const std::string missing = await_gateways(true, true);
-        if (retirement == Retirement::when_unused)
-            require_done(
-                missing,
-                ", and run this again. Until then both authorities are trusted. --force shuts those parts out");
-        net::write_private_file(state_.authority(), net::without_former_authority(authority()).pem);
+    live::keep_plant_id(state_);
+    const net::Credential next = net::renew_authority(authority(), in_use);
+    write_open_renewal(state_, net::facts_of(next).authority, kind);
+    net::write_private_file(state_.authority(), (stolen ? net::without_former_authority(next) : next).pem);
+    gateways_.dial_again(state_);
+}
+
+Certificates::Laggards Certificates::hand_out(bool force) {
+    for (const auto& [folder, facts] : by_folder()) {
+        if (!is_current(folder)) reissue(folder, facts.holder);
     }
-    for (const auto& [folder, facts] : certificates) {
+    Laggards laggards = await({.with_their_links = true});
+    require_done(laggards, force,
+                 ", and run this again. Until then both authorities are trusted. --force shuts those parts out");
+    net::write_private_file(state_.authority(), net::without_former_authority(authority()).pem);
+    return laggards;
+}
+
+Certificates::Laggards Certificates::retire_former(Retirement retirement, const std::set<std::string>& excused) {
+    const std::uint32_t generation = net::facts_of(authority()).authority;
+    for (const auto& [folder, facts] : by_folder()) {
         // No gateway sees the devices' hosts, so nothing shows that the air could do without the former authority.
-        if (at_once || (folder != state_.air() && folder != state_.devices())) reissue(folder, facts.holder);
+        const bool keeps_both = !retirement.stolen && (folder == state_.air() || folder == state_.devices());
+        if (!keeps_both && !is_current(folder)) reissue(folder, facts.holder);
     }
-    require_done(await_gateways(!at_once, false), "");
+    constexpr std::string_view then = ", and run this again. Until then, those gateways trust the old authority";
+    const Laggards laggards = await({.may_send = !retirement.stolen, .excused = excused});
+    require_done(laggards, retirement.force, then);
+    // The holder of the former authority can put any generation in a certificate, so time must pass too.
+    gateways_.pause(net::retired_link_life);
+    Laggards left = await({.may_send = !retirement.stolen, .with_their_links = true, .excused = laggards.gateways});
+    require_done(left, retirement.force, then);
+    live::record_oldest_authority(state_, generation);
+    return left;
+}
+
+std::set<std::string> Certificates::renew_authority(Retirement retirement) {
+    std::ignore = by_folder();  // A credential that is missing or damaged must stop it before it changes anything.
+    require_right_date();
+    retirement.stolen |= open_renewal() == OpenRenewal::after_theft;
+    begin_or_resume(retirement.stolen);
+    Laggards shut_out = net::trusts_former_authority(authority()) ? hand_out(retirement.force) : Laggards{};
+    shut_out.all.merge(retire_former(retirement, shut_out.gateways).all);
+    close_renewal(state_);
+    return shut_out.all;
 }
 
 }  // namespace punctual::renewal

@@ -4,6 +4,7 @@
 
 #include "punctual/live/provisioning/consult.hpp"
 #include "punctual/live/provisioning/plant_numbers.hpp"
+#include "punctual/live/provisioning/renewal_record.hpp"
 
 namespace punctual::renewal {
 
@@ -14,6 +15,29 @@ GatewayPoll::GatewayPoll(const live::StateFolder& state, Duration patience)
     for (const DeviceEntry& node : directory_.devices) {
         if (node.role == Role::gateway) requests_[node.name];
     }
+    std::uint32_t oldest_authority = 0;
+    for (const auto& [gateway, answer] : ask())
+        oldest_authority = std::max(oldest_authority, answer.folder.oldest_authority.value_or(0));
+    live::record_oldest_authority(state, oldest_authority);
+}
+
+bool GatewayPoll::is_majority_without(const std::set<std::string>& gateways) const {
+    const live::Voters voters(directory_);
+    return voters.quorum.is_majority([&](Address gateway) { return !gateways.contains(voters.names.at(gateway)); });
+}
+
+bool GatewayPoll::hears_enough() {
+    const live::Voters voters(directory_);
+    const live::GatewayLists lists = administrator_->read(directory_);
+    return lists.has_majority(voters) && lists.is_complete(voters);
+}
+
+std::set<std::string> GatewayPoll::silent(const Answers& answers) const {
+    std::set<std::string> names;
+    for (const auto& [gateway, request] : requests_) {
+        if (!answers.contains(gateway)) names.insert(gateway);
+    }
+    return names;
 }
 
 GatewayPoll::Answers GatewayPoll::ask() { return administrator_->renew(requests_); }
@@ -27,6 +51,17 @@ std::string GatewayPoll::await(const std::function<std::string(const Answers&)>&
 
 void GatewayPoll::pause(Duration span) {
     loop_.run_until([] { return false; }, span);
+}
+
+std::uint32_t newest_authority(const GatewayPoll::Answers& answers) {
+    // A thief who passes for a gateway must not be able to use up the generations.
+    constexpr std::uint32_t most = 1'000'000;
+    std::uint32_t newest = 0;
+    for (const auto& [gateway, answer] : answers) {
+        if (!answer.folder.certificates.empty())
+            newest = std::max(newest, answer.folder.certificates.front().authority);
+    }
+    return std::min(newest, most);
 }
 
 std::string some_of(const std::set<std::string>& names) {

@@ -15,13 +15,21 @@ public:
     /// Of the listed gateways that answer.
     using Answers = std::map<std::string, wire::RenewalState>;
 
-    /// The state folder learns the gateways' keys and revoked clients. `patience` is for each step.
+    /// The state folder learns the gateways' keys, retired authorities and revoked clients. `patience` is for each
+    /// step.
     GatewayPoll(const live::StateFolder& state, Duration patience);
 
     /// The newest lists.
     [[nodiscard]] const Directory& directory() const { return directory_; }
     /// What each listed gateway is sent by `ask`.
     std::map<std::string, wire::Renewal>& requests() { return requests_; }
+
+    /// Whether the gateways are a majority without those.
+    [[nodiscard]] bool is_majority_without(const std::set<std::string>& gateways) const;
+    /// Whether enough gateways answer to change the plant, and to know all that a majority has ever stored.
+    bool hears_enough();
+    /// The listed gateways that are not among the answers.
+    [[nodiscard]] std::set<std::string> silent(const Answers& answers) const;
 
     /// With the authority that the state folder now has.
     void dial_again(const live::StateFolder& state) { administrator_.emplace(loop_, state); }
@@ -37,6 +45,9 @@ private:
     Directory directory_;
     std::map<std::string, wire::Renewal> requests_;
 };
+
+/// The generation of the newest authority from which one of those gateways has its certificate.
+std::uint32_t newest_authority(const GatewayPoll::Answers& answers);
 
 /// The first few, and a count of the rest.
 std::string some_of(const std::set<std::string>& names);

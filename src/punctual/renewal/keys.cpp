@@ -2,11 +2,12 @@
 
 #include <fmt/format.h>
 
-#include "punctual/core/quorum.hpp"
 #include "punctual/host/entropy.hpp"
-#include "punctual/host/setup_file.hpp"
 #include "punctual/live/gateway/restart.hpp"
-#include "punctual/plant/plant.hpp"
+#include "punctual/live/provisioning/device_files.hpp"
+#include "punctual/live/provisioning/renewal_record.hpp"
+#include "punctual/live/provisioning/started_settings.hpp"
+#include "punctual/renewal/open_renewal.hpp"
 
 namespace punctual::renewal {
 
@@ -14,13 +15,29 @@ using Stage = PlantKeys::Stage;
 
 Keys::Keys(live::StateFolder state, GatewayPoll& gateways)
     : state_(std::move(state)), gateways_(gateways), keys_(state_) {
+    if (!gateways_.hears_enough()) {
+        throw std::runtime_error(
+            "keys are renewed while the plant runs, and no majority of its gateways answers with disks that have "
+            "caught up");
+    }
     const GatewayPoll::Answers answers = gateways_.ask();
-    if (answers.size() < majority_of(gateways_.requests().size()))
-        throw std::runtime_error("keys are renewed while the plant runs, and no majority of its gateways answers");
+    const std::uint32_t authority = net::facts_of(net::Credential{net::read_file(state_.authority())}).authority;
+    if (read_open_renewal(state_, authority) == OpenRenewal::after_theft) {
+        throw Unfinished(
+            "the stolen authority may still be able to read new keys. First run `punctual renew authority --stolen` "
+            "again, until it succeeds");
+    }
     PlantKeys newest = keys_.renewed;
     for (const auto& [gateway, answer] : answers) {
         newest = std::max(newest, answer.keys);
     }
+    put_in_force(newest);
+    // A command that was killed may have left the next version with a gateway that is off now. That version is used
+    // up here, so that this command's own steps outrank it.
+    ++newest.version;
+    // The mesh is ahead if every gateway's folder has gone back.
+    for (const auto& [gateway, answer] : answers)
+        newest.hop_renewals = std::max(newest.hop_renewals, answer.mesh.value_or(KeyProgress{}).hop_renewals);
     put_in_force(newest);
 }
 
@@ -31,30 +48,21 @@ void Keys::put_in_force(const PlantKeys& keys) {
         for (const auto& [gateway, request] : gateways_.requests()) {
             if (!answers.contains(gateway) || answers.at(gateway).folder.keys != keys) behind.insert(gateway);
         }
-        const std::size_t listed = gateways_.requests().size();
-        return listed - behind.size() >= majority_of(listed) ? "" : some_of(behind);
+        return gateways_.is_majority_without(behind) ? "" : some_of(behind);
     });
     if (!missing.empty())
         throw Unfinished("no majority of the gateways has stored the keys. Run this again when " + missing + " can");
-    live::write_keys(state_.root, keys_.founding, keys_.renewed = keys);
+    live::record_keys(state_, keys_.renewed = keys);
     for (const auto& [gateway, request] : gateways_.requests()) {
         // One that runs from here writes that file itself.
         if (exists(state_.gateway(gateway)) && !live::gateway_runs(state_.gateway(gateway)))
             live::write_keys(state_.gateway(gateway), keys_.founding, keys);
     }
-    write_devices();
-}
-
-void Keys::write_devices() const {
-    for (const DeviceEntry& device : gateways_.directory().devices) {
-        if (device.role == Role::gateway) continue;
-        const live::Path file = state_.device(device.name);
-        if (!exists(file)) throw BadInput(fmt::format("{} is missing: run `punctual apply` first", file.string()));
-        auto setup = client::read_device_setup(file);
-        const std::string before = host::setup_text(setup);
-        keys_.give_to(setup, gateways_.directory());
-        if (const std::string text = host::setup_text(setup); text != before) net::write_private_file(file, text);
-    }
+    // The operator copies these files, so they need the lists in force as well as the keys.
+    const Directory& directory = gateways_.directory();
+    Hardware hardware = live::provisioned_setup(state_).hardware;
+    if (directory.band.changes > 0) hardware.channels = directory.band.channels;
+    live::write_device_files(state_, directory, hardware, keys_, net::Sync::yes);
 }
 
 std::set<std::string> Keys::await_devices() {
@@ -93,7 +101,9 @@ void Keys::renew_hop_key() {
 }
 
 std::set<std::string> Keys::renew_plant_key(bool force) {
-    std::set<std::string> left_out;
+    // An earlier run may have gone on without some devices, and have ended before it could name them.
+    std::set<std::string> left_out = keys_.renewed.stage == Stage::switched ? await_devices() : std::set<std::string>{};
+    force |= keys_.renewed.stage == Stage::switched;
     do {
         if (keys_.renewed.stage == Stage::issued) left_out = await_devices();
         if (!left_out.empty() && !force) {

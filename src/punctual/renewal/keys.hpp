@@ -19,7 +19,6 @@ public:
 private:
     /// Returns once a majority has them on disk, and the state folder's files follow them.
     void put_in_force(const PlantKeys& keys);
-    void write_devices() const;
     /// Returns those that it has waited for in vain.
     std::set<std::string> await_devices();
     void await_hop_key();

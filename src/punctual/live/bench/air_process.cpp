@@ -6,12 +6,14 @@
 
 #include "punctual/client/access.hpp"
 #include "punctual/live/bench/air_builder.hpp"
+#include "punctual/live/gateway/secrets_keeper.hpp"
 #include "punctual/live/process/process_settings.hpp"
 #include "punctual/live/process/supervisor_link.hpp"
 #include "punctual/net/credential_file.hpp"
 #include "punctual/net/link_threads.hpp"
 #include "punctual/net/local_socket.hpp"
 #include "punctual/net/tls.hpp"
+#include "punctual/wire/administration.hpp"
 
 namespace punctual::live {
 namespace {
@@ -47,6 +49,14 @@ private:
     net::LinkThreads& threads_;
 };
 
+/// Only the air has links to the devices' hosts, so `punctual renew` asks it for their certificates.
+void tell_certificates(net::Link& link, net::CredentialFile& credential) {
+    link.start({[](ByteView /*message*/) {}});
+    Buffer message;
+    link.send(encode_message<wire::ToAdministrator>(
+        message, wire::RenewalState{{.certificates = for_the_wire(credential.certificates())}}));
+}
+
 }  // namespace
 
 void run_air(const Path& folder, Plant plant, const Scenario& scenario, std::optional<std::size_t> socket_threads) {
@@ -73,8 +83,14 @@ void run_air(const Path& folder, Plant plant, const Scenario& scenario, std::opt
     std::optional<Spinner> spinner;
     if (thread_count > 0) spinner.emplace(loop, server, threads.emplace(thread_count));
     server.start(zero, spinner.has_value());
+    std::unique_ptr<net::Link> administrator;
     const auto remote = net::listen_tls(loop, access.credential, access.addresses.air.value_or(net::Endpoint{}),
-                                        [&](std::unique_ptr<net::Link> link) { server.accept(std::move(link)); });
+                                        [&](std::unique_ptr<net::Link> link) {
+                                            if (link->peer().value().rights != net::Rights::authority)
+                                                return server.accept(std::move(link));
+                                            administrator = std::move(link);
+                                            tell_certificates(*administrator, *access.credential.file);
+                                        });
     const auto local = net::listen_local(loop, folder / air_socket_file, [&](net::Descriptor socket) {
         server.accept(threads ? threads->adopt(std::move(socket)) : net::local_link(loop, std::move(socket)));
     });

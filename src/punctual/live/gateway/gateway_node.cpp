@@ -223,7 +223,7 @@ void GatewayNode::follow_links() {
 }
 
 void GatewayNode::follow_secrets() {
-    const wire::FolderSecrets& secrets = secrets_.read();
+    const wire::FolderSecrets& secrets = secrets_.read(gateway_.revoked().names);
     figures_.expiries.clear();
     for (const wire::Certificate& certificate : secrets.certificates) {
         UtcTime& first = figures_.expiries.try_emplace(certificate.holder, certificate.expires).first->second;

@@ -10,6 +10,7 @@
 #include "punctual/live/gateway/succession.hpp"
 #include "punctual/live/process/simulated_crystal.hpp"
 #include "punctual/live/provisioning/disk_owner.hpp"
+#include "punctual/live/provisioning/generations.hpp"
 #include "punctual/net/local_socket.hpp"
 #include "punctual/net/tls.hpp"
 
@@ -103,6 +104,7 @@ struct GatewayFiles {
             throw BadInput(fmt::format("{}: {} has no address", (settings.folder / client::addresses_file).string(),
                                        setup.gateway.name));
         }
+        refuse_retired(settings.folder, settings.folder / client::credential_file, "copy the renewed one here");
         owner.check();
     }
 

@@ -8,13 +8,16 @@
 
 namespace punctual::live {
 
-/// The renewed keys and the credential in a running gateway's folder.
+std::vector<wire::Certificate> for_the_wire(const std::vector<net::CertificateFacts>& certificates);
+
+/// The renewed keys, the credential and the record of retired authorities in a running gateway's folder.
 class SecretsKeeper {
 public:
-    SecretsKeeper(Path folder, const Key& founding, std::shared_ptr<net::CredentialFile> credential)
-        : folder_(std::move(folder)), founding_(founding), credential_(std::move(credential)) {}
+    /// Make it before the credential is used: it takes away the authorities that the folder knows to be retired.
+    SecretsKeeper(Path folder, const Key& founding, std::shared_ptr<net::CredentialFile> credential);
 
-    const wire::FolderSecrets& read();
+    /// It leaves out the `revoked` clients, whose links last until they have been told why they are turned away.
+    const wire::FolderSecrets& read(const std::vector<std::string>& revoked = {});
     /// As of the last `read`.
     [[nodiscard]] const std::string& warning() const { return secrets_.warning; }
     /// Writes what the last `read` lacked, on a thread, unless the last write is still under way.
@@ -27,6 +30,8 @@ private:
     Key founding_;
     std::shared_ptr<net::CredentialFile> credential_;
     wire::FolderSecrets secrets_;
+    PlantKeys
+        written_;  ///< By this process. Keys that were copied into the folder are written again, under their version.
     std::future<std::string> writing_;  ///< Gives what has gone wrong.
     std::string failure_;
 };

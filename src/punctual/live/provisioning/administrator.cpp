@@ -15,14 +15,14 @@ constexpr Duration short_patience = 2s;
 /// The same for gateways that it needs and has links to. Sixty starved ones have taken tens of seconds over a change.
 constexpr Duration long_patience = 30s;
 
+}  // namespace
+
 client::Access access_with_authority(const StateFolder& state) {
     const Path file = state.root / client::addresses_file;
     // Any client that the folder has may have been revoked since it was backed up. This one is never written down.
     return {exists(file) ? client::read_addresses(file) : client::Addresses{},
             net::issue({net::read_file(state.authority())}, {"administrator", net::Rights::authority})};
 }
-
-}  // namespace
 
 Administrator::Administrator(net::Loop& loop, const StateFolder& state, const client::Addresses& other)
     : waker_(loop, host::machine_clock(), {[] { return never; }, [](Instant /*now*/) {}}),
@@ -57,11 +57,9 @@ GatewayLists Administrator::read(const Directory& known) {
     return std::exchange(lists_, {});
 }
 
-Confirmations Administrator::revoke(const std::set<std::string>& names, const Voters& members,
-                                    const std::set<std::string>& confirmed) {
-    return write(wire::Revoked{{names.begin(), names.end()}}, members, [&](const std::string& gateway) {
-        return confirmed.contains(gateway) || std::ranges::includes(saved_[gateway].revoked, names);
-    });
+Confirmations Administrator::revoke(const std::set<std::string>& names, const Voters& members) {
+    return write(wire::Revoked{{names.begin(), names.end()}}, members,
+                 [&](const std::string& gateway) { return std::ranges::includes(saved_[gateway].revoked, names); });
 }
 
 Confirmations Administrator::put_in_force(const Directory& directory) {

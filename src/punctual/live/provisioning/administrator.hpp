@@ -14,6 +14,9 @@ struct Confirmations {
     bool by_majority = false;
 };
 
+/// A credential with the rights of the state folder's authority.
+client::Access access_with_authority(const StateFolder& state);
+
 /// Reads and writes the gateways' lists and revoked clients, with the authority of a state folder. Its calls run the
 /// loop, and wait for as long as gateways keep answering.
 class Administrator final : private WireHost {
@@ -23,9 +26,7 @@ public:
 
     /// `known` names the gateways until one has answered.
     GatewayLists read(const Directory& known);
-    /// Those in `confirmed` count as having the names already.
-    Confirmations revoke(const std::set<std::string>& names, const Voters& members,
-                         const std::set<std::string>& confirmed);
+    Confirmations revoke(const std::set<std::string>& names, const Voters& members);
     /// Throws std::runtime_error if a gateway has put other lists in force meanwhile.
     Confirmations put_in_force(const Directory& directory);
     /// Sends each of these gateways its own request. Returns the answers of those that have a link.

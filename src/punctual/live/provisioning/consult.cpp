@@ -9,8 +9,8 @@
 #include "punctual/host/setup_file.hpp"
 #include "punctual/live/provisioning/disk_owner.hpp"
 #include "punctual/live/provisioning/founding.hpp"
-#include "punctual/live/provisioning/key_files.hpp"
 #include "punctual/live/provisioning/plant_numbers.hpp"
+#include "punctual/live/provisioning/renewal_record.hpp"
 #include "punctual/live/provisioning/revoked_list.hpp"
 #include "punctual/plant/plant.hpp"
 
@@ -33,7 +33,7 @@ wire::Lists stored_lists(const Path& folder) {
 
 void note_answers(const StateFolder& state, const GatewayLists& lists) {
     if (!lists.empty()) note_founded(state);
-    if (lists.keys().version > 0) write_keys(state.root, read_founding_key(state), lists.keys());
+    record_keys(state, lists.keys());
     if (!lists.revoked().empty()) add_revoked(state.root / revoked_file, lists.revoked());
 }
 
@@ -64,7 +64,7 @@ Numbering learn(const StateFolder& state, const GatewayLists& lists) {
 
 void consult_gateways(const StateFolder& state, const Provisioning& next) {
     const Numbering known = known_numbering(state);
-    if (known.directory.version == 0 || (next.restart && !is_edit(next.loaded, known))) return;
+    if (known.directory.version == 0) return;
     GatewayLists lists;
     std::set<std::string> local = local_gateways(state);
     local.insert(next.started_here.begin(), next.started_here.end());
@@ -72,6 +72,9 @@ void consult_gateways(const StateFolder& state, const Provisioning& next) {
         net::Loop loop;
         lists = Administrator(loop, state, next.addresses).read(known.directory);
     }
+    if (!lists.is_complete(lists.members(known.directory))) recall_renewals(state);
+    // This may be the plant's first start, although a gateway elsewhere answers already.
+    if (next.restart && !is_edit(next.loaded, known)) return record_keys(state, lists.keys());
     note_answers(state, lists);
     if (next.recover) note_founded(state);
     if (is_edit(next.loaded, known)) {
@@ -100,17 +103,12 @@ Confirmations spread_revoked(const StateFolder& state) {
     GatewayLists lists = administrator.read(known);
     note_answers(state, lists);
     const std::set<std::string> names = revoked_clients(state);
-    const std::set<std::string> local = local_gateways(state);
     Confirmations result;
     // A majority of gateways that `apply` has changed meanwhile may be none of the present ones.
     for (std::optional<Voters> members; members != lists.members(known);) {
         members = lists.members(known);
-        // One that is off reads the list in its folder before it takes a call.
-        std::set<std::string> in_folder;
-        for (const std::string& name : lists.unread(*members)) {
-            if (local.contains(name) && has_all(state.gateway(name) / revoked_file, names)) in_folder.insert(name);
-        }
-        result = administrator.revoke(names, *members, in_folder);
+        // A gateway that is off never counts, since nothing shows which copy of its folder it will start from.
+        result = administrator.revoke(names, *members);
         if (administrator.newest_version() > lists.version()) lists = administrator.read(known);
     }
     if (result.by_majority && !result.silent.empty()) std::this_thread::sleep_for(ReadQuorum::lease + beat_period);

@@ -3,6 +3,7 @@
 #include "punctual/core/lineage.hpp"
 #include "punctual/host/entropy.hpp"
 #include "punctual/host/setup_file.hpp"
+#include "punctual/live/provisioning/generations.hpp"
 #include "punctual/wire/renewal.hpp"
 
 namespace punctual::live {
@@ -29,12 +30,25 @@ Tag tag_of(const PlantKeys& keys, const Key& founding) {
 }
 
 /// A gateway learns from the others what a damaged file had.
-PlantKeys readable_keys(const Path& folder, const Key& founding) {
+std::optional<PlantKeys> keys_in(const Path& file, const Key& founding) {
     try {
-        return read_keys(folder, founding);
+        if (!fs::exists(file)) return std::nullopt;
+        const auto [keys, tag] = host::read_setup<RenewedKeys>(file);
+        return tag == tag_of(keys, founding) ? std::optional(keys) : std::nullopt;
     } catch (const std::runtime_error&) {
-        return {};
+        return std::nullopt;
     }
+}
+
+std::optional<PlantKeys> versioned_keys(const Path& file, const Key& founding) {
+    std::optional<PlantKeys> newest;
+    for (const auto& [version, each] : generations_of(file)) newest = std::max(newest, keys_in(each, founding));
+    return newest;
+}
+
+std::optional<PlantKeys> readable_keys(const Path& folder, const Key& founding) {
+    const Path file = folder / renewed_keys_file;
+    return std::max(keys_in(file, founding), versioned_keys(file, founding));
 }
 
 }  // namespace
@@ -47,20 +61,24 @@ Key read_founding_key(const StateFolder& state) { return host::read_setup<Foundi
 
 PlantKeys read_keys(const Path& folder, const Key& founding) {
     const Path file = folder / renewed_keys_file;
-    if (!fs::exists(file)) return {};
-    const auto [keys, tag] = host::read_setup<RenewedKeys>(file);
-    if (tag == tag_of(keys, founding)) return keys;
+    const bool is_there = fs::exists(file);
+    if (const auto keys = readable_keys(folder, founding); keys || !is_there) return keys.value_or(PlantKeys{});
     throw std::runtime_error(file.string() + " is damaged, or another plant's: provision the plant again");
 }
 
 void write_keys(const Path& folder, const Key& founding, const PlantKeys& keys) {
-    if (readable_keys(folder, founding) >= keys) return;
-    net::write_private_file(folder / renewed_keys_file, host::setup_text(RenewedKeys{keys, tag_of(keys, founding)}));
+    if (keys.version == 0) return;
+    const Path file = folder / renewed_keys_file;
+    const PlantKeys newest = std::max(keys, readable_keys(folder, founding).value_or(keys));
+    const std::string text = host::setup_text(RenewedKeys{newest, tag_of(newest, founding)});
+    if (versioned_keys(file, founding) != newest) write_generation(file, newest.version, text);
+    if (keys_in(file, founding) != newest) net::write_private_file(file, text);
 }
 
 StateKeys::StateKeys(const StateFolder& state) : founding(read_founding_key(state)) {
-    for (const Path& gateway : fs::directory_iterator(state.gateways()))
-        write_keys(state.root, founding, readable_keys(gateway, founding));
+    std::error_code none;
+    for (const Path& gateway : fs::directory_iterator(state.gateways(), none))
+        write_keys(state.root, founding, readable_keys(gateway, founding).value_or(PlantKeys{}));
     renewed = read_keys(state.root, founding);
 }
 

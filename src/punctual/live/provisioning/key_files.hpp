@@ -7,13 +7,14 @@
 // The files that hold a plant's keys.
 namespace punctual::live {
 
-/// Within the state folder and each gateway's, from the first renewal on.
+/// Within the state folder and each gateway's, from the first renewal on. It is also kept under its version, as in
+/// generations.hpp.
 inline constexpr std::string_view renewed_keys_file = "renewed.keys";
 
 void make_founding_key(const StateFolder& state);
 Key read_founding_key(const StateFolder& state);
 
-/// Throws std::runtime_error for a file that is damaged, or of a plant with another `founding` key.
+/// The newest in the folder. Throws std::runtime_error if all are damaged, or of a plant with another `founding` key.
 PlantKeys read_keys(const Path& folder, const Key& founding);
 /// Does nothing if the folder has these or newer ones.
 void write_keys(const Path& folder, const Key& founding, const PlantKeys& keys);

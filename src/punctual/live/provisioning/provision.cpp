@@ -4,12 +4,12 @@
 
 #include <set>
 
-#include "punctual/client/device_setup.hpp"
 #include "punctual/core/lineage.hpp"
 #include "punctual/core/membership.hpp"
 #include "punctual/gateway/revocations.hpp"
 #include "punctual/host/boot_counter_file.hpp"
 #include "punctual/host/setup_file.hpp"
+#include "punctual/live/provisioning/device_files.hpp"
 #include "punctual/live/provisioning/founding.hpp"
 #include "punctual/live/provisioning/gateway_setup.hpp"
 #include "punctual/live/provisioning/key_files.hpp"
@@ -18,7 +18,6 @@
 #include "punctual/live/provisioning/sites.hpp"
 #include "punctual/plant/mistakes.hpp"
 #include "punctual/plant/words.hpp"
-#include "punctual/values/revisions.hpp"
 
 namespace punctual::live {
 namespace {
@@ -99,9 +98,12 @@ void write_access(const StateFolder& state, const Path& folder, const net::Ident
     refresh(folder / client::addresses_file, net::read_file(state.root / client::addresses_file));
     // Last, since it is what makes the client exist.
     const Path file = folder / client::credential_file;
-    if (!fs::exists(file) || net::identity_of(net::Credential{net::read_file(file)}) != identity) {
-        net::write_private_file(file, net::issue({net::read_file(state.authority())}, identity).pem);
+    const net::Credential authority{net::read_file(state.authority())};
+    if (fs::exists(file)) {
+        const net::CertificateFacts facts = net::facts_of(net::Credential{net::read_file(file)});
+        if (facts.holder == identity && facts.authority >= net::oldest_authority(authority)) return;
     }
+    net::write_private_file(file, net::issue(authority, identity).pem);
 }
 
 Path folder_of(const StateFolder& state, const DeviceEntry& node) {
@@ -126,30 +128,6 @@ void follow_moves(const StateFolder& state, const Directory& directory) {
         if (node.role == Role::gateway && fs::exists(disk)) fs::rename(disk, wanted.parent_path() / disk_folder);
         fs::rename(from / wanted.filename(), wanted);
     }
-}
-
-void write_devices(const StateFolder& state, const Plant& plant, const StateKeys& keys) {
-    std::map<Address, std::vector<FlowEntry>> flows;
-    for (const FlowEntry& flow : plant.directory.flows) flows[flow.spec.device].push_back(flow);
-    std::map<Address, Instruments> instruments;
-    for (const auto& [flow, format] : formats_of(plant.directory)) {
-        Instruments& own = instruments[format.flow().device];
-        own.add(format.instrument());
-        std::ranges::copy(revisions_of(plant.directory.instruments, flow), std::back_inserter(own.revisions));
-    }
-    std::set<Path> stale{fs::directory_iterator(state.devices()), {}};
-    for (const DeviceEntry& device : plant.directory.devices) {
-        if (device.role == Role::gateway) continue;
-        client::DeviceSetup setup{device, {}, plant.radio.hardware, {}, flows[device.address]};
-        setup.instruments = instruments[device.address];
-        keys.give_to(setup, plant.directory);
-        refresh(state.device(device.name), host::setup_text(setup));
-        stale.erase(state.device(device.name));
-    }
-    for (const Path& file : stale) {
-        if (file.extension() == ".device") fs::remove(file);
-    }
-    write_access(state, state.devices(), {"devices", net::Rights::device_host});
 }
 
 void write_revoked(const StateFolder& state, const std::set<std::string>& names) {
@@ -209,7 +187,8 @@ void provision(const StateFolder& state, Plant& plant, const client::Addresses& 
 
     net::write_private_file(state.root / client::addresses_file, to_toml(addresses));
     write_access(state, state.air(), {std::string(client::air_name), net::Rights::air});
-    write_devices(state, plant, keys);
+    write_device_files(state, plant.directory, plant.radio.hardware, keys, net::Sync::no);
+    write_access(state, state.devices(), {"devices", net::Rights::device_host});
     for (const DeviceEntry& gateway : plant.directory.devices) {
         if (gateway.role != Role::gateway) continue;
         write_access(

@@ -85,14 +85,6 @@ std::set<std::string> names_in(const std::string& text) {
 
 std::set<std::string> read_revoked(const Path& file) { return names_in(text_of(file)); }
 
-bool has_all(const Path& file, const std::set<std::string>& names) {
-    try {
-        return std::ranges::includes(read_revoked(file), names);
-    } catch (const BadInput&) {
-        return false;
-    }
-}
-
 void add_revoked(const Path& file, const std::set<std::string>& names) {
     // The file itself is replaced, so its folder is what two revocations at once can both lock.
     const net::Descriptor folder = net::open_file(absolute(file).parent_path(), O_RDONLY | O_DIRECTORY);

@@ -11,9 +11,6 @@ namespace punctual::live {
 /// Throws BadInput if it can't be read.
 std::set<std::string> read_revoked(const Path& file);
 
-/// False for a list that can't be read.
-bool has_all(const Path& file, const std::set<std::string>& names);
-
 /// Adds the names that the list lacks.
 void add_revoked(const Path& file, const std::set<std::string>& names);
 

@@ -1,0 +1,53 @@
+#include "punctual/live/provisioning/device_files.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "punctual/host/setup_file.hpp"
+#include "punctual/values/revisions.hpp"
+
+namespace punctual::live {
+
+namespace fs = std::filesystem;
+
+void write_device_files(const StateFolder& state, const Directory& directory, const Hardware& hardware,
+                        const StateKeys& keys, net::Sync sync) {
+    std::map<Address, std::vector<FlowEntry>> flows;
+    for (const FlowEntry& flow : directory.flows) flows[flow.spec.device].push_back(flow);
+    std::map<Address, Instruments> instruments;
+    for (const auto& [flow, format] : formats_of(directory)) {
+        Instruments& own = instruments[format.flow().device];
+        own.add(format.instrument());
+        std::ranges::copy(revisions_of(directory.instruments, flow), std::back_inserter(own.revisions));
+    }
+    std::set<Path> stale{fs::directory_iterator(state.devices()), {}};
+    for (const DeviceEntry& device : directory.devices) {
+        if (device.role == Role::gateway) continue;
+        client::DeviceSetup setup{device, {}, hardware, {}, flows[device.address]};
+        setup.instruments = instruments[device.address];
+        keys.give_to(setup, directory);
+        const Path file = state.device(device.name);
+        const std::string text = host::setup_text(setup);
+        if (stale.erase(file) == 0 || net::read_file(file) != text) net::write_private_file(file, text, sync);
+    }
+    for (const Path& file : stale) {
+        if (file.extension() == ".device") fs::remove(file);
+    }
+}
+
+bool devices_lack_keys(const StateFolder& state, const Directory& directory) {
+    const StateKeys keys(state);
+    return keys.renewed.version > 0 && std::ranges::any_of(directory.devices, [&](const DeviceEntry& device) {
+               if (!exists(state.device(device.name))) return false;
+               try {
+                   const client::DeviceSetup written = client::read_device_setup(state.device(device.name));
+                   client::DeviceSetup wanted = written;
+                   keys.give_to(wanted, directory);
+                   return wanted.keys.device != written.keys.device || wanted.former.key != written.former.key;
+               } catch (const std::runtime_error&) {
+                   return true;  // It is damaged.
+               }
+           });
+}
+
+}  // namespace punctual::live
