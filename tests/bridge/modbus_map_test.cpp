@@ -39,8 +39,12 @@ struct UserMap : testing::Test {
         EXPECT_EQ(bank->read({1, address, table}, words), Refusal::none);
         return words;
     }
-    Refusal write(int address, const std::vector<std::uint16_t>& words, Duration waited = {}) {
+    std::optional<Refusal> try_write(int address, const std::vector<std::uint16_t>& words, Duration waited = {}) {
         return bank->write({1, address}, words, {plant.time - waited, plant.time, 1});
+    }
+    std::optional<Refusal> write(int address, const std::vector<std::uint16_t>& words, Duration waited = {}) {
+        const std::optional<Refusal> at_once = try_write(address, words, waited);
+        return at_once ? at_once : try_write(address, words, waited);
     }
 
     ScratchFolder folder;
@@ -189,10 +193,42 @@ TEST_F(BlockWrite, SendsNothingIfAnyValueOrAddressIsWrongOrItIsLate) {
     EXPECT_THAT(plant.commands, IsEmpty());
 }
 
-TEST_F(BlockWrite, ReachesTheOtherValvesWhenAnotherControllerHasOne) {
+TEST_F(BlockWrite, MovesNothingIfOneValveCannotBeCommanded) {
+    ASSERT_EQ(write(0, {27648, 30, 1}), Refusal::none);
+    plant.commands.clear();
     plant.taken = control_valve;
     EXPECT_EQ(write(0, {27648, 30, 1}), Refusal::path_unavailable);
-    EXPECT_THAT(plant.commands, ElementsAre("speed=3, run=true"));
+    plant.taken.reset();
+    plant.cut_off = pump;
+    EXPECT_EQ(write(0, {27648, 30, 1}), Refusal::path_unavailable);
+    EXPECT_THAT(plant.commands, IsEmpty());
+}
+
+TEST_F(BlockWrite, IsAnsweredOnlyOnceItsBidIsDecided) {
+    EXPECT_EQ(try_write(0, {27648, 30, 1}), std::nullopt);
+    plant.taken = pump;
+    EXPECT_EQ(try_write(0, {27648, 30, 1}), Refusal::path_unavailable);
+    EXPECT_THAT(plant.commands, IsEmpty());
+    bank->release_idle_valves();
+    EXPECT_THAT(plant.opened, ElementsAre(pressure, meter, control_valve));
+}
+
+TEST_F(UserMap, ShowsEverySubstituteOfAFlowThatIsAFault) {
+    serve(
+        "flow,value,shows,address,type,substitute\nFT,total,,30001,uint16,0\nFT,empty,,30002,uint16,9\nFT,,quality,"
+        "30003\n");
+    plant.deliver(meter, {70'000, 1});
+    EXPECT_THAT(read(Table::input, 0, 3), ElementsAre(0, 9, number(Quality::fault)));
+}
+
+TEST_F(UserMap, TheSubstituteLastIsNeverABadValue) {
+    plant.listed.ranges.push_back({pressure, {0, 100}});
+    serve("flow,address,type,substitute\nPT,30001,uint16,last\n");
+    plant.deliver(pressure, {140});
+    EXPECT_THAT(read(Table::input, 0, 1), ElementsAre(65535));
+    plant.deliver(pressure, {21});
+    plant.deliver(pressure, {140});
+    EXPECT_THAT(read(Table::input, 0, 1), ElementsAre(21));
 }
 
 TEST_F(UserMap, IsNotNeededForTheDefaultOneWhichHasTheBitsOfNanForNoInteger) {

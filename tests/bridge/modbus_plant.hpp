@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "punctual/controller/control_port.hpp"
 #include "punctual/values/payload_format.hpp"
@@ -17,11 +18,16 @@ class ModbusPlant final : public ControlPort {
 public:
     [[nodiscard]] Instant now() const override { return time; }
     [[nodiscard]] const Directory& directory() const override { return listed; }
-    [[nodiscard]] FlowStatus status(FlowId flow) const override { return {.flow = flow, .vacant = flow != taken}; }
+    [[nodiscard]] FlowStatus status(FlowId flow) const override {
+        return {.flow = flow,
+                .in_charge = opened.contains(flow) && flow != taken,
+                .vacant = flow != taken,
+                .reachable = flow != cut_off};
+    }
     [[nodiscard]] std::vector<GatewayStatus> gateways() const override { return {}; }
     void subscribe(ControlListener& listener) override { listeners_.push_back(&listener); }
-    void open(FlowId /*flow*/) override {}
-    void close(FlowId /*flow*/) override {}
+    void open(FlowId flow) override { opened.insert(flow); }
+    void close(FlowId flow) override { opened.erase(flow); }
     void take_over(FlowId /*flow*/) override {}
     void propose(const Directory& /*directory*/) override {}
     CommandId send(FlowId flow, const Payload& payload, Instant /*issued*/) override {
@@ -78,6 +84,8 @@ public:
                                       {control_valve, {{"value", ValueType::float64}}},
                                       {pump, {{"speed", ValueType::int32}, {"run", ValueType::boolean}}}}}};
     std::optional<FlowId> taken;  ///< By another controller.
+    std::optional<FlowId> cut_off;
+    std::set<FlowId> opened;
     std::vector<std::string> commands;
     std::vector<HistoryRow> stored;
     std::string incomplete;

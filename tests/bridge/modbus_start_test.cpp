@@ -111,7 +111,8 @@ TEST_F(Start, ShowsAValvesLastCommandAsStaleAndDoesNotSendItAgain) {
     start();
     hear_meter();
     EXPECT_TRUE(plant.commands.empty());
-    ASSERT_TRUE(image.command(control_valve, half_open, {plant.time, plant.time, 1}));
+    plant.open(control_valve);
+    ASSERT_EQ(image.command({{control_valve, half_open}}, {plant.time, plant.time, 1}), ProcessImage::Dispatch::sent);
     EXPECT_THAT(sample(control_valve), FieldsAre(ElementsAre(50), Quality::stale, 610ms));
 }
 

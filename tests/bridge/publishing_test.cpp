@@ -16,7 +16,11 @@ public:
     [[nodiscard]] Instant now() const override { return Instant{10s}; }
     [[nodiscard]] const Directory& directory() const override { return listed_; }
     [[nodiscard]] FlowStatus status(FlowId flow) const override {
-        return {.flow = flow, .state = state_, .in_charge = opened && !rival_, .vacant = !opened && !rival_};
+        return {.flow = flow,
+                .state = state_,
+                .in_charge = opened && !rival_,
+                .vacant = !opened && !rival_,
+                .reachable = reachable};
     }
     [[nodiscard]] std::vector<GatewayStatus> gateways() const override { return {}; }
     void subscribe(ControlListener& listener) override { listeners_.push_back(&listener); }
@@ -33,10 +37,6 @@ public:
     void confirm(std::size_t command) {
         for (ControlListener* listener : listeners_) listener->on_command_result(sent_.at(command));
     }
-    void fail_to_send(std::size_t command) {
-        sent_.at(command).outcome = CommandOutcome::not_sent;
-        for (ControlListener* listener : listeners_) listener->on_command_result(sent_.at(command));
-    }
     void lose_to_rival() {
         rival_ = true;
         if (!opened) return;
@@ -48,6 +48,7 @@ public:
     }
 
     bool opened = false;
+    bool reachable = true;
 
 private:
     bool rival_ = false;
@@ -62,6 +63,7 @@ TEST(RegisterBank, ShowsTheLaterOfTwoWritesThatCameTogetherWhicheverIsConfirmedL
     RegisterBank bank(port, {.allow_writes = true});
     constexpr std::array<std::uint16_t, 2> one{0x3f80, 0};
     constexpr std::array<std::uint16_t, 2> two{0x4000, 0};
+    port.open(valve);
     for (const auto& value : {one, two})
         ASSERT_EQ(bank.write(place_of(valve), value, {port.now(), port.now(), 1}), Refusal::none);
     port.confirm(1);
@@ -73,7 +75,9 @@ TEST(RegisterBank, ShowsTheLaterOfTwoWritesThatCameTogetherWhicheverIsConfirmedL
 }
 
 struct Writes : testing::Test {
-    Refusal write() { return bank.write(place_of(valve), std::array<std::uint16_t, 2>{}, {port.now(), port.now(), 1}); }
+    std::optional<Refusal> write() {
+        return bank.write(place_of(valve), std::array<std::uint16_t, 2>{}, {port.now(), port.now(), 1});
+    }
 
     OneValve port;
     RegisterBank bank{port, {.allow_writes = true}};
@@ -86,27 +90,30 @@ TEST_F(Writes, OneThatIsRefusedForAnotherControllerDoesNotWaitForTheValve) {
 }
 
 TEST_F(Writes, AValveThatWasTakenOverIsNotWaitedFor) {
+    ASSERT_EQ(write(), std::nullopt);
     ASSERT_EQ(write(), Refusal::none);
     port.lose_to_rival();
     EXPECT_FALSE(port.opened);
 }
 
 TEST_F(Writes, OnlyOneThatWasSentHoldsTheValve) {
+    port.reachable = false;
     write();
-    port.fail_to_send(0);
     bank.release_idle_valves();
     EXPECT_FALSE(port.opened);
+    port.reachable = true;
     write();
+    ASSERT_EQ(write(), Refusal::none);
+    port.reachable = false;
     write();
-    port.fail_to_send(2);
     bank.release_idle_valves();
     EXPECT_TRUE(port.opened);
 }
 
 TEST_F(Writes, ThatGoOnKeepADeadValveOpenSoThatItIsMarked) {
+    port.reachable = false;
     for (std::size_t command = 0; command < 5; ++command) {
-        write();
-        port.fail_to_send(command);
+        EXPECT_EQ(write(), Refusal::path_unavailable);
         bank.release_idle_valves();
         EXPECT_EQ(port.opened, command > 0);
     }

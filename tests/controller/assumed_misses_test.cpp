@@ -99,6 +99,37 @@ struct GasDetector : testing::Test, Plant {
     }
 };
 
+TEST(AssumedMisses, AreNotAgedByReadingsFromBeforeTheirControllerDied) {
+    Plant plant(50ms, 50ms, 0.95);
+    // For more than a window, nothing happens that calls for a checkpoint.
+    plant.run(130s);
+    ASSERT_EQ(plant.status().state, FlowState::admitted);
+    plant.heard = false;
+    plant.run(300ms);
+    plant.kill_controller(false);
+    plant.start_controller();
+    // The successor finds that controller gone before it hears the sensor.
+    plant.run(4s);
+    plant.heard = true;
+    plant.run(20s);
+    ASSERT_GE(plant.missed, 6);
+    EXPECT_GE(plant.charged(), plant.missed);
+    plant.run(85s);
+    EXPECT_EQ(plant.charged(), 0);
+}
+
+TEST_F(GasDetector, LosesNothingByAControllerThatExitsBeforeItHasHeardIt) {
+    run_until_due_in(7900ms);
+    exit_controller();
+    heard = false;
+    start_controller();
+    run(2s);
+    exit_controller();
+    heard = true;
+    start_controller();
+    expect_whole_budget();
+}
+
 TEST_F(GasDetector, LosesNothingByOrderlyRestartsOfItsController) {
     for (const Duration downtime : {0s, 3s, 20s, 300s}) {
         for (const Duration due_in : {7900ms, 4000ms, 100ms}) {

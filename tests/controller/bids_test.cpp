@@ -127,5 +127,20 @@ TEST_F(Bids, ThatNoGatewayEchoesEndTheirCommands) {
     EXPECT_THAT(gateways, Each(Field(&FakeGateway::commands, testing::IsEmpty())));
 }
 
+TEST_F(Bids, AValveThatCanBeCommandedGetsItsCommandAtOnce) {
+    Seat& seat = add({valve});
+    std::set<CommandId> vouched;
+    for (const bool running : {true, false, true}) {
+        for (FakeGateway& gateway : gateways) gateway.running = running;
+        repeat(150, 20ms, [&](int) {
+            seat.controller.advance(now);
+            if (seat.controller.status(valve).can_command())
+                vouched.insert(seat.controller.send(valve, payload_of(1), now));
+        });
+    }
+    ASSERT_GT(vouched.size(), 200);
+    EXPECT_THAT(seat.results, Each(testing::Not(outcome(CommandOutcome::not_sent))));
+}
+
 }  // namespace
 }  // namespace punctual::controller_test

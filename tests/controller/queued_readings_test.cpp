@@ -25,5 +25,22 @@ TEST(QueuedReadings, ThoseThatExpireInTheApplicationSpendTheBudgetAndMarkTheFlow
     EXPECT_EQ(seat.state(pressure), FlowState::degraded);
 }
 
+TEST(QueuedReadings, ABacklogThatCouldOverdrawTheBudgetMarksTheFlowUntilItIsGone) {
+    Bench bench;
+    Seat& seat = bench.add({pressure});
+    const auto readings = [&](int count) { bench.repeat(count, 50ms, [&](int) { bench.sample(pressure); }); };
+    readings(200);
+    seat.controller.queued(pressure, 1);
+    readings(90);
+    EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+    readings(9);
+    EXPECT_EQ(seat.state(pressure), FlowState::degraded);
+    readings(400);
+    EXPECT_EQ(seat.state(pressure), FlowState::degraded);
+    seat.controller.queued(pressure, 0);
+    readings(200);
+    EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+}
+
 }  // namespace
 }  // namespace punctual::controller_test

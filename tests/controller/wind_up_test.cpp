@@ -74,5 +74,18 @@ TEST_F(WindUp, LaterCommandsAreNotSentAndCostNoBudget) {
     EXPECT_EQ(seat.controller.status(valve).budget_left, budget);
 }
 
+TEST_F(WindUp, ALaterCommandDoesNotJoinOneThatAwaitsABid) {
+    wire_lag = 5ms;
+    Seat& seat = add({});
+    run_for(5s);
+    seat.controller.open(valve);
+    command(seat);
+    seat.controller.wind_up(now + 1s);
+    command(seat);
+    run_for(2s);
+    EXPECT_THAT(kept(), ElementsAre(CommandOutcome::confirmed));
+    EXPECT_EQ(seat.results.size(), 2);
+}
+
 }  // namespace
 }  // namespace punctual::controller_test

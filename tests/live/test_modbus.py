@@ -217,6 +217,22 @@ class Modbus(LiveTest):
         self.finish(server, interrupt=True)
         self.assertEqual(set(self.commands()), {42.1})
 
+    def test_a_write_gets_a_normal_reply_only_if_it_was_sent(self) -> None:
+        self.start("run", self.plant, "--without", "PV-1")
+        self.serve("--allow-writes")
+        addresses = self.register_map()
+        self.await_quality(addresses["PT-1.PV"], GOOD)
+        self.assertIn("Gateway path unavailable", self.write(addresses["PV-1.OUT"], "7"))
+
+    def test_a_full_server_drops_idle_connections_before_new_ones(self) -> None:
+        self.start("run", self.plant)
+        self.serve()
+        for _ in range(64):
+            self.ask(self.connect(), "04 0000 0001")
+        time.sleep(11)
+        first, second = self.connect(), self.connect()
+        self.assertEqual([self.ask(each, "04 fffe 0001") for each in (second, first)], ["04020000"] * 2)
+
     def test_a_revoked_server_says_so(self) -> None:
         self.start("run", self.plant)
         eventually(self.readings)

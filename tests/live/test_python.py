@@ -2,6 +2,7 @@
 import ctypes
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import time
@@ -10,7 +11,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 from unittest import mock
 
-from live_plant import FLOWS, ServingTest, eventually
+from live_plant import FLOWS, ServingTest, children_of, eventually, state_of
 from program import SOURCE
 
 PACKAGES = str(Path(os.environ["PUNCTUAL_BUILD"]) / "python")
@@ -27,6 +28,13 @@ with punctual.connect(role="primary") as plant:
         next(plant.readings())
     except KeyboardInterrupt:
         print("interrupted")
+"""
+# The C library's exit handlers run last. This one stops the process, so that its threads can be counted.
+LEAVER = """
+import ctypes, punctual, signal
+ctypes.pythonapi.Py_IncRef(ctypes.py_object(punctual.connect()))  # As a daemon thread's frame would keep it.
+libc = ctypes.CDLL("libc.so.6")
+libc["__cxa_atexit"](libc["raise"], ctypes.c_void_p(signal.SIGSTOP), None)
 """
 
 
@@ -80,6 +88,29 @@ class Readings(PythonTest):
 
         plant.unsubscribe("PT-1.PV")
         self.assertEqual(list(plant.readings(0.5)), [])
+
+    def test_a_backlog_marks_the_flow_before_it_can_overdraw_the_window(self) -> None:
+        (self.plant / "flows.csv").write_text(FLOWS.replace("PT-1,up,200,500,0.9", "PT-1,up,50,3000,0.99"))
+        self.run_plant()
+        plant = self.enterContext(punctual.connect(self.access))
+        plant.subscribe("PT-1.PV")
+        last = next(each for each in plant.readings(90) if each.quality == "good")
+        for event in plant.events(30):
+            if isinstance(event, punctual.Reading):
+                last = event
+                time.sleep(0.15)
+            elif isinstance(event, punctual.FlowStatus) and event.state == "degraded":
+                break
+        # Every reading since the last one taken was promised. The budget of 20 lasts for 1 s of them.
+        self.assertLess(last.age, 2)
+
+    def test_no_thread_of_a_connection_runs_on_into_the_exit_handlers(self) -> None:
+        self.run_plant()
+        with mock.patch.dict(os.environ, PUNCTUAL_ACCESS=str(self.access)):
+            leaver = self.python("-c", LEAVER)
+        self.addCleanup(leaver.kill)
+        eventually(lambda: state_of(leaver.pid) == "T")
+        self.assertEqual(len(os.listdir(f"/proc/{leaver.pid}/task")), 1)
 
     def test_waits_end_and_mistakes_are_named(self) -> None:
         run = self.run_plant()
@@ -145,6 +176,25 @@ class Commands(PythonTest):
                               for row in self.attempt("history", "FT.PV", "--to", end.isoformat())])
             self.assertEqual([row.state for row in plant.status_history("XV.OUT")],
                              [row["state"] for row in self.attempt("history", "XV.OUT", "--kind", "status")])
+
+    def test_a_program_that_idles_with_a_valve_sees_its_command_end_and_its_late_readings(self) -> None:
+        run = self.run_plant()
+        with punctual.connect(self.access, role="primary") as plant, plant.valve("PV-1.OUT") as valve:
+            plant.subscribe("PT-1.PV")
+            valve.wait_until_ready(60)
+            last = list(plant.readings(2))[-1]
+            before = plant.late_readings
+            time.sleep(4)
+            skipped = list(plant.readings(1))[0].serial - last.serial - 1
+            self.assertGreaterEqual(plant.late_readings - before, skipped * 3 // 4)
+
+            valve.wait_until_ready(60)
+            device = children_of(run)["PV-1"]
+            os.kill(device, signal.SIGSTOP)
+            self.addCleanup(os.kill, device, signal.SIGCONT)
+            command = valve.send(1)
+            eventually(command.done, 20)
+            self.assertRaises(punctual.Unconfirmed, command.wait)
 
     def test_a_standby_takes_the_valve_of_a_program_that_hangs(self) -> None:
         self.run_plant()

@@ -119,7 +119,6 @@ void read_scaling(const Sheet::Row& row, Encoding& encoding) {
 
 std::optional<double> read_substitute(const Sheet::Row& row, ValueType type) {
     const std::string word = folded(row.text("substitute"));
-    if (word == "last") return std::nullopt;
     if (word == "nan" && !traits_of(type).whole) return std::nan("");
     const std::optional<double> raw = boolean_word(word) ? boolean_word(word) : row.number("substitute");
     if (raw && !misfit(type, *raw).empty())
@@ -173,7 +172,8 @@ Point read_point(const Sheet::Row& row, bool low_word_first) {
     point.encoding.type = read_type(row, point);
     point.encoding.low_word_first = row.choice("word_order", order_names).value_or(low_word_first ? 1 : 0) == 1;
     read_scaling(row, point.encoding);
-    point.substitute = read_substitute(row, point.encoding.type);
+    point.keeps_last = folded(row.text("substitute")) == "last";
+    if (!point.keeps_last) point.substitute = read_substitute(row, point.encoding.type);
     check_unused_columns(row, point);
     if (place->address + point.encoding.width() > registers_per_unit)
         row.place().blame(fmt::format("its {} registers go past the last address", point.encoding.width()));
@@ -183,7 +183,7 @@ Point read_point(const Sheet::Row& row, bool low_word_first) {
 std::string map_text(std::span<const MapRow> rows) {
     std::string text = "unit_id,table,address,flow,value,shows,type,scale,offset,word_order,substitute\n";
     for (const MapRow& row : rows) {
-        const auto& [place, flow, variable, shows, encoding, substitute] = row.point;
+        const auto& [place, flow, variable, shows, encoding, substitute, keeps_last] = row.point;
         std::string address = fmt::to_string(place.address);
         if (const auto mistaken = reference_number(address); mistaken && mistaken->table == place.table)
             address = fmt::format("{}{}", address[0], place.address + 1);
@@ -191,7 +191,8 @@ std::string map_text(std::span<const MapRow> rows) {
                             csv_field(row.flow), csv_text(row.value), shows_names.at(number(shows)),
                             traits_of(encoding.type).name, encoding.scale, encoding.offset,
                             order_names.at(encoding.low_word_first ? 1 : 0));
-        if (shows == Shows::value) text += substitute ? fmt::to_string(*substitute) : "last";
+        if (substitute) text += fmt::to_string(*substitute);
+        if (keeps_last) text += "last";
         text += '\n';
     }
     return text;

@@ -9,7 +9,7 @@
 namespace punctual::bridge {
 
 /// Serves a live plant's registers while `loop` runs.
-class ModbusBridge final : private ControlListener {
+class ModbusBridge {
 public:
     /// Returns once the gateways have answered and it listens. Throws as `connect`, `read_map` and ModbusServer do.
     ModbusBridge(net::Loop& loop, const client::Access& access, const net::Endpoint& endpoint,
@@ -21,8 +21,8 @@ public:
 
 private:
     Refusal pass_to_loop(ModbusRequest& request, const std::stop_token& stop);
-    Refusal answer(ModbusRequest& request);
-    void on_command_result(const CommandResult& result) override;
+    /// Nothing if it has to be asked again shortly.
+    std::optional<Refusal> answer(ModbusRequest& request);
 
     net::Loop& loop_;
     /// With writes it is the plant's controller, so the history gets its marks of the sensors too.
@@ -30,7 +30,6 @@ private:
     std::optional<RegisterBank> bank_;
     std::optional<LastValues> last_values_;
     std::optional<net::Ticker> upkeep_;
-    bool unsent_ = false;
     std::optional<ModbusServer> server_;
 };
 

@@ -44,7 +44,7 @@ void ModbusServer::accept_clients(Duration look_gap, const std::stop_token& stop
             continue;
         }
         if (sessions_.size() == most_clients) {
-            sessions_.erase(std::ranges::min_element(sessions_, {}, &ModbusSession::last_request));
+            sessions_.erase(std::ranges::min_element(sessions_, {}, &ModbusSession::silent_since));
         }
         sessions_.emplace_back(std::move(socket), ++connections, watch, answer_);
     }

@@ -115,6 +115,13 @@ ModbusSession::ModbusSession(net::Descriptor socket, std::uint64_t number, const
 
 ModbusSession::~ModbusSession() { shutdown(socket_.number(), SHUT_RDWR); }
 
+net::MachineTime ModbusSession::silent_since() const {
+    constexpr Duration grace = 2s;
+    constexpr Duration handicap = 10s;
+    const net::MachineTime last = last_request_;
+    return net::machine_now() < accepted_ + grace ? std::max<net::MachineTime>(last, accepted_ - handicap) : last;
+}
+
 void ModbusSession::serve(const std::stop_token& stop) {
     const int on = 1;
     setsockopt(socket_.number(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);

@@ -34,8 +34,10 @@ public:
     ModbusSession& operator=(const ModbusSession&) = delete;
 
     [[nodiscard]] bool ended() const { return ended_; }
-    /// Earlier than any time for a client that has sent none, so that idle connections can't push a working one out.
-    [[nodiscard]] net::MachineTime last_request() const { return last_request_; }
+    /// The time of its last request. A client that has sent none counts as silent for 10 s before it
+    /// connected, and soon as silent for ever. So it outlasts idle connections while it gets ready, and pushes no
+    /// working one out.
+    [[nodiscard]] net::MachineTime silent_since() const;
 
 private:
     void serve(const std::stop_token& stop);
@@ -44,6 +46,7 @@ private:
     std::uint64_t number_;
     TimedInput input_;
     const AnswerRequest& answer_;
+    net::MachineTime accepted_ = net::machine_now();
     std::atomic<bool> ended_ = false;
     std::atomic<net::MachineTime> last_request_{net::MachineTime::min()};
     std::jthread thread_;

@@ -9,6 +9,9 @@ namespace {
 /// A valve is given up this long after its watchdog must have fired.
 constexpr Duration release_delay = 2s;
 
+/// Any other valve stays closed. If open, it would be taken once its controller had gone, with nothing to send.
+bool is_available(const FlowStatus& valve) { return valve.in_charge || valve.vacant; }
+
 }  // namespace
 
 ProcessImage::ProcessImage(ControlPort& port) : port_(port) {
@@ -41,10 +44,6 @@ void ProcessImage::on_reading(const Reading& reading) {
 void ProcessImage::on_command_result(const CommandResult& result) {
     Tag* tag = find(result.flow);
     if (tag == nullptr) return;
-    // One refused write keeps the valve from nobody. Writes that go on keep it open, so that it is marked.
-    if (const auto held = holds_.find(result.flow);
-        result.outcome == CommandOutcome::not_sent && held != holds_.end() && held->second.lone == result.id)
-        held->second.until = Instant::min();
     if (result.outcome != CommandOutcome::confirmed) return tag->writes.on_unconfirmed(result.issued);
     // Receipts may overtake each other, and writes that were received together are issued at the same time.
     if (result.id < tag->confirmed) return;
@@ -63,8 +62,9 @@ void ProcessImage::on_status(const FlowStatus& status) {
     if (Tag* tag = find(status.flow)) tag->state = status.state;
 }
 
-void ProcessImage::keep(Tag& tag, const Payload& payload, Instant sent_after) {
+void ProcessImage::keep(Tag& tag, const Payload& payload, std::optional<Instant> sent_after) {
     tag.payload = payload;
+    if (tag.format && tag.format->unpack(payload).fault.empty()) tag.last_sound = payload;
     tag.sent_after = sent_after;
     tag.restored.reset();
 }
@@ -75,8 +75,7 @@ void ProcessImage::restore(const HistoryRow& row, std::optional<Instant> sent_af
     // A receipt is dated by the valve, which was handed the command within its deadline.
     const FlowSpec& spec = format(row.flow)->flow();
     if (sent_after && spec.direction == Direction::down) *sent_after -= spec.deadline;
-    tag->payload = row.payload;
-    tag->sent_after = sent_after;
+    keep(*tag, row.payload, sent_after);
     tag->restored = Restored{row.serial, port_.now()};
 }
 
@@ -90,6 +89,10 @@ ProcessImage::Tag* ProcessImage::find(FlowId flow) { return format(flow) != null
 
 bool ProcessImage::lacks_value(FlowId flow) const {
     return format(flow) != nullptr && tags_[number(flow)].payload.empty();
+}
+
+std::vector<double> ProcessImage::last_sound(FlowId flow) const {
+    return format(flow)->unpack(tags_[number(flow)].last_sound).numbers;
 }
 
 Sample ProcessImage::sample(FlowId flow, Instant now) const {
@@ -107,27 +110,41 @@ Sample ProcessImage::sample(FlowId flow, Instant now) const {
     return {std::move(values.numbers), quality, age};
 }
 
-bool ProcessImage::command(FlowId valve, const Payload& payload, const Reception& reception) {
-    Tag& tag = tags_.at(number(valve));
-    const FlowSpec& spec = format(valve)->flow();
-    if (!tag.writes.may_send(reception, spec, port_.now())) return false;
-    // An open valve would be taken as soon as its controller had gone, with nothing to send.
-    if (const FlowStatus status = port_.status(valve); !status.in_charge && !status.vacant) return false;
+ProcessImage::Dispatch ProcessImage::command(const std::map<FlowId, Payload>& commands, const Reception& reception) {
+    const Instant now = port_.now();
+    const bool can_go = std::ranges::all_of(commands, [&](const auto& command) {
+        const FlowStatus status = port_.status(command.first);
+        return status.reachable && is_available(status) &&
+               find(command.first)->writes.may_send(reception, format(command.first)->flow(), now);
+    });
+    bool in_charge = true;
+    for (const auto& [valve, payload] : commands) {
+        const FlowStatus status = port_.status(valve);
+        const Instant until = now + format(valve)->watchdog() + release_delay;
+        const bool repeated = std::exchange(find(valve)->written_until, until) > now;
+        // One refused write keeps the valve from nobody. Writes that go on keep a dead valve open, so that it is
+        // marked.
+        if (!can_go && !(repeated && !status.reachable && is_available(status))) continue;
+        holds_[valve] = until;
+        port_.open(valve);
+        in_charge = in_charge && status.in_charge;
+    }
+    if (!can_go) return Dispatch::refused;
+    if (!in_charge) return Dispatch::awaits_charge;
 
-    port_.open(valve);
-    tag.writes.on_sent(reception, spec);
-    const Instant until = port_.now() + format(valve)->watchdog() + release_delay;
-    const bool lone = std::exchange(tag.written_until, until) <= port_.now();
-    const CommandId id = port_.send(valve, payload, reception.earliest);
-    holds_[valve] = {until, lone ? std::optional(id) : std::nullopt};
-    return true;
+    for (const auto& [valve, payload] : commands) {
+        find(valve)->writes.on_sent(reception, format(valve)->flow());
+        port_.send(valve, payload, reception.earliest);
+    }
+    return Dispatch::sent;
 }
 
 void ProcessImage::release_idle_valves() {
     std::erase_if(holds_, [this](const auto& valve) {
-        const auto& [flow, hold] = valve;
-        if (port_.now() < hold.until) return false;
-        if (find(flow) != nullptr) port_.close(flow);
+        const auto& [flow, until] = valve;
+        if (find(flow) == nullptr) return true;
+        if (port_.now() < until && is_available(port_.status(flow))) return false;
+        port_.close(flow);
         return true;
     });
 }

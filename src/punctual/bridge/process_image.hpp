@@ -24,14 +24,18 @@ public:
     /// Null for a flow that the plant lacks.
     [[nodiscard]] const PayloadFormat* format(FlowId flow) const;
     [[nodiscard]] Sample sample(FlowId flow, Instant now) const;
+    /// The numbers of a listed flow's last message that was no fault. Empty if there is none.
+    [[nodiscard]] std::vector<double> last_sound(FlowId flow) const;
     [[nodiscard]] bool lacks_value(FlowId flow) const;
     /// Takes a reading or receipt from history, unless the flow has had a live one. Without `sent_after`, it is stale.
     void restore(const HistoryRow& row, std::optional<Instant> sent_after);
 
-    /// Sends one command, whose deadline counts from its reception. The first takes charge of the valve.
-    /// False if the write is too old, or another controller has the valve.
-    bool command(FlowId valve, const Payload& payload, const Reception& reception);
-    /// Gives up the valves that are no longer written to, so that other controllers may have them.
+    enum class Dispatch : std::uint8_t { sent, refused, awaits_charge };
+    /// Sends all of a write's commands, or none. Their deadlines count from its reception. A vacant valve is bid for
+    /// first, which takes a round trip: call again until that is over.
+    Dispatch command(const std::map<FlowId, Payload>& commands, const Reception& reception);
+    /// Gives up the valves that are no longer written to, or whose bids have failed, so that other controllers may have
+    /// them.
     void release_idle_valves();
 
 private:
@@ -44,16 +48,12 @@ private:
         std::optional<PayloadFormat> format;
         FlowState state = FlowState::pending;
         Payload payload;
+        Payload last_sound;  ///< The last one that was no fault.
         std::optional<Instant> sent_after;
         std::optional<Restored> restored;  ///< Set while the payload is one from history.
         CommandId confirmed{};
         ValveWrites writes;
         Instant written_until = Instant::min();  ///< How long the last write would hold the valve.
-    };
-
-    struct Hold {
-        Instant until = Instant::min();
-        std::optional<CommandId> lone;  ///< The one command that it rests on, if no write came shortly before.
     };
 
     void on_reading(const Reading& reading) override;
@@ -62,12 +62,12 @@ private:
     void on_charge(FlowId flow, bool in_charge) override;
     void on_directory(const Directory& directory) override;
 
-    static void keep(Tag& tag, const Payload& payload, Instant sent_after);
+    static void keep(Tag& tag, const Payload& payload, std::optional<Instant> sent_after);
     [[nodiscard]] Tag* find(FlowId flow);
 
     ControlPort& port_;
-    std::vector<Tag> tags_;         ///< By flow number.
-    std::map<FlowId, Hold> holds_;  ///< The valves that are open.
+    std::vector<Tag> tags_;            ///< By flow number.
+    std::map<FlowId, Instant> holds_;  ///< The valves that are open, and until when.
 };
 
 }  // namespace punctual::bridge

@@ -26,14 +26,19 @@ double RegisterBank::raw_number(const Point& point, const Sample& sample) const 
     if (point.shows == Shows::age_ms)
         return sample.age ? std::ceil(to_ms(*sample.age) / encoding.scale) : traits_of(encoding.type).most;
     if (point.shows == Shows::value) {
-        const double value = sample.numbers.empty() ? no_value : sample.numbers.at(point.variable);
-        if (point.substitute && !(is_usable(sample.quality) && encoding.fits(value))) return *point.substitute;
-        return encoding.raw(value);
+        if (point.substitute && !is_usable(sample.quality)) return *point.substitute;
+        const std::vector<double>& numbers =
+            point.keeps_last && point.flow ? image_.last_sound(*point.flow) : sample.numbers;
+        return encoding.raw(numbers.empty() ? no_value : numbers.at(point.variable));
     }
-    const bool cut_off = point.flow && is_usable(sample.quality) && !layout_->holds(*point.flow, sample.numbers);
-    const Quality quality = cut_off ? Quality::fault : sample.quality;
-    if (point.shows == Shows::quality) return number(quality);
-    return (point.shows == Shows::good ? quality == Quality::good : is_usable(quality)) ? 1 : 0;
+    if (point.shows == Shows::quality) return number(sample.quality);
+    return (point.shows == Shows::good ? sample.quality == Quality::good : is_usable(sample.quality)) ? 1 : 0;
+}
+
+Sample RegisterBank::sample_of(FlowId flow, Instant now) const {
+    Sample sample = image_.sample(flow, now);
+    if (is_usable(sample.quality) && !layout_->holds(flow, sample.numbers)) sample.quality = Quality::fault;
+    return sample;
 }
 
 Refusal RegisterBank::read(RegisterPlace first, std::span<std::uint16_t> words) const {
@@ -50,7 +55,7 @@ Refusal RegisterBank::read(RegisterPlace first, std::span<std::uint16_t> words) 
     for (const Point& point : points) {
         const PayloadFormat* format = point.flow ? image_.format(*point.flow) : nullptr;
         const auto flow = format != nullptr && point.variable < format->variables().size() ? point.flow : std::nullopt;
-        if (flow != sampled) sample = flow ? image_.sample(*flow, now) : Sample{};
+        if (flow != sampled) sample = flow ? sample_of(*flow, now) : Sample{};
         sampled = flow;
         const Words held = point.encoding.words_of(raw_number(point, sample));
         for (int i = 0; i < point.encoding.width(); ++i) {
@@ -82,7 +87,8 @@ std::optional<RegisterBank::Written> RegisterBank::decode(RegisterPlace first,
     return written;
 }
 
-Refusal RegisterBank::write(RegisterPlace first, std::span<const std::uint16_t> words, const Reception& reception) {
+std::optional<Refusal> RegisterBank::write(RegisterPlace first, std::span<const std::uint16_t> words,
+                                           const Reception& reception) {
     if (!allow_writes_) return Refusal::illegal_function;
     if (!layout_->has_unit(first.unit)) return Refusal::path_unavailable;
     const std::optional<Written> written = decode(first, words);
@@ -98,11 +104,9 @@ Refusal RegisterBank::write(RegisterPlace first, std::span<const std::uint16_t> 
             return Refusal::device_failure;
         }
     }
-    Refusal refusal = Refusal::none;
-    for (const auto& [valve, payload] : commands) {
-        if (!image_.command(valve, payload, reception)) refusal = Refusal::path_unavailable;
-    }
-    return refusal;
+    const ProcessImage::Dispatch dispatch = image_.command(commands, reception);
+    if (dispatch == ProcessImage::Dispatch::awaits_charge) return std::nullopt;
+    return dispatch == ProcessImage::Dispatch::sent ? Refusal::none : Refusal::path_unavailable;
 }
 
 }  // namespace punctual::bridge

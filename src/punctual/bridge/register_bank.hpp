@@ -30,9 +30,9 @@ public:
 
     /// Qualities and ages are worked out at the port's `now`. A bit takes one word.
     Refusal read(RegisterPlace first, std::span<std::uint16_t> words) const;
-    /// Sends one command to each valve that is written. A wrong address or value stops them all. A valve that can't be
-    /// commanded stops no other, whose watchdog would fire.
-    Refusal write(RegisterPlace first, std::span<const std::uint16_t> words, const Reception& reception);
+    /// Sends one command to each valve that is written, or refuses and sends none. Nothing means that it is taking
+    /// charge of a valve: ask again shortly.
+    std::optional<Refusal> write(RegisterPlace first, std::span<const std::uint16_t> words, const Reception& reception);
     void release_idle_valves() { image_.release_idle_valves(); }
 
     [[nodiscard]] const RegisterLayout& layout() const { return *layout_; }
@@ -44,6 +44,8 @@ private:
 
     void on_directory(const Directory& directory) override { layout_->follow(directory); }
 
+    /// The flow is a fault if any of its values does not fit its registers.
+    [[nodiscard]] Sample sample_of(FlowId flow, Instant now) const;
     [[nodiscard]] double raw_number(const Point& point, const Sample& sample) const;
     /// Nothing unless the words are all of some valves' values, once each.
     [[nodiscard]] std::optional<Written> decode(RegisterPlace first, std::span<const std::uint16_t> words) const;

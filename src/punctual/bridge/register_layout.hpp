@@ -32,6 +32,7 @@ struct Point {
     Shows shows = Shows::value;
     Encoding encoding;
     std::optional<double> substitute;  ///< The raw number that is shown in place of a value that is not usable.
+    bool keeps_last = false;           ///< Its substitute is the last value that was no fault.
 };
 
 /// Says which point is where: by the default rule, or by a user's file.

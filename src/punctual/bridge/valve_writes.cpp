@@ -2,12 +2,14 @@
 
 #include <algorithm>
 
+#include "punctual/controller/promise/terms.hpp"
 #include "punctual/values/quality.hpp"
 
 namespace punctual::bridge {
 
 bool ValveWrites::may_send(const Reception& write, const FlowSpec& flow, Instant now) const {
-    return now < write.earliest + std::min(flow.deadline, longest_wait) &&
+    // The controller sends nothing that may have expired by another clock.
+    return now < write.earliest + std::min(flow.deadline - control::drift_over(flow.deadline), longest_wait) &&
            (write.connection == last_.connection || write.earliest >= last_.latest);
 }
 

@@ -138,6 +138,10 @@ void ControllerClient::missed(const Reading& reading) {
     parts_->call([&] { parts_->controller.missed(reading); });
 }
 
+void ControllerClient::queued(FlowId flow, int readings) {
+    parts_->call([&] { parts_->controller.queued(flow, readings); });
+}
+
 bool ControllerClient::ask_links(Address gateway, const wire::LinksWanted& wanted, wire::OnLinkPage answer) {
     bool asked = false;
     parts_->call([&] { asked = parts_->controller.ask_links(gateway, wanted, std::move(answer)); });

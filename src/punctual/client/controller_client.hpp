@@ -55,6 +55,9 @@ public:
     [[nodiscard]] std::string obstacle(const FlowSpec& wanted) const;
     /// For a listener that queues readings: counts one that has expired in the queue as a miss.
     void missed(const Reading& reading);
+    /// Says how many of a flow's readings wait in that queue, so that the flow is marked before they could overdraw its
+    /// budget.
+    void queued(FlowId flow, int readings);
     /// Asks a gateway for a page of its survey. False if that gateway does not answer. Use it through a `LinkWatch`.
     bool ask_links(Address gateway, const wire::LinksWanted& wanted, wire::OnLinkPage answer);
     /// Makes the calls in `work` take place at one fresh reading of the clock, which it is given. Listeners may be

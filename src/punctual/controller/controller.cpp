@@ -73,6 +73,13 @@ void Controller::missed(const Reading& reading) {
     logic_->flows.review(*flow);
 }
 
+void Controller::queued(FlowId flow, int readings) {
+    auto* found = dynamic_cast<control::ReadingFlow*>(logic_->flows.find(flow));
+    if (found == nullptr) return;
+    found->set_queued(readings);
+    logic_->flows.review(*found);
+}
+
 void Controller::wind_up(Instant last_receipt) {
     logic_->around.last_receipt = std::min(logic_->around.last_receipt, last_receipt);
     // A promise that stayed open would count each command that is turned down from now on as a miss.

@@ -57,6 +57,9 @@ public:
     /// Counts a reading that was handed over as a miss after all. For a listener that only queues readings: call it
     /// once for each that `expires` in the queue, and soon, so that the flow's status is true of the whole way.
     void missed(const Reading& reading);
+    /// So many of a flow's readings wait in that queue, and may yet miss. The budget keeps room for them, and for each
+    /// further one, until this is called again. Call it regularly while readings wait, and with 0 once none does.
+    void queued(FlowId flow, int readings);
     /// Begins a planned exit. It closes the valves that it is in charge of, and sends no command ever again.
     /// Commands that have no receipt by `last_receipt` end as `unknown`.
     void wind_up(Instant last_receipt);

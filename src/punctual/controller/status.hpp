@@ -64,9 +64,10 @@ struct FlowStatus {
     int budget_left = 0;
     bool in_charge = false;  ///< This controller may command the valve.
     bool vacant = false;     ///< No controller has the valve, so opening it would take charge of it.
+    bool reachable = false;  ///< A gateway has a way to the valve, and this controller could use it now.
 
-    /// This controller is in charge of the valve, and knows a way to it.
-    [[nodiscard]] bool can_command() const { return in_charge && (state == FlowState::admitted || hops > 0); }
+    /// A command that is sent now goes out at once, unless its deadline has passed.
+    [[nodiscard]] bool can_command() const { return in_charge && reachable; }
 };
 
 /// Why a valve that another controller has admitted can't have this <D, q>. Empty if it can.

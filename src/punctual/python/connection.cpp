@@ -31,7 +31,9 @@ void Connection::subscribe(const std::vector<std::string>& names, bool wanted) {
     }
     if (chosen.empty()) throw std::invalid_argument("nothing that is named has readings");
     for (const FlowId flow : chosen) wanted ? plant.open(flow) : plant.close(flow);
-    if (!wanted) inbox_.forget(chosen);
+    if (wanted) return;
+    for (const FlowId flow : chosen) flows_.at(flow).last_serial.reset();
+    inbox_.forget(chosen);
 }
 
 void Connection::open_valve(FlowId flow) {
@@ -58,8 +60,31 @@ std::optional<Duration> Connection::commands_overdue_after() const {
     return soonest;
 }
 
+void Connection::review_inbox(Duration patience) {
+    for (const Reading& reading : inbox_.take_expired()) plant.missed(reading);
+    for (const auto& [flow, before] : std::exchange(backlogs_, inbox_.backlogs(plant.now() - patience))) {
+        if (!backlogs_.contains(flow)) plant.queued(flow, 0);
+    }
+    for (const auto& [flow, readings] : backlogs_) plant.queued(flow, readings);
+}
+
+void Connection::on_resumed(Duration pause) {
+    resumed_ = plant.now();
+    for (auto& [flow, known] : flows_) {
+        if (known.last_serial) known.sent_in_pauses += pause / known.listed->format.flow().min_period + 1;
+    }
+}
+
 void Connection::on_reading(const Reading& reading) {
-    const Known& known = flows_.at(reading.flow);
+    Known& known = flows_.at(reading.flow);
+    // Gateways soon stop sending to a paused client, so only the serials show what a pause has cost.
+    if (const auto last = std::exchange(known.last_serial, reading.serial);
+        last && *last < reading.serial && *last / serial_block == reading.serial / serial_block) {
+        const Serial skipped = std::min(reading.serial - *last - 1, known.sent_in_pauses);
+        known.sent_in_pauses -= skipped;
+        if (skipped > 0) inbox_.count_late(skipped);
+    }
+    if (reading.sent_after > resumed_) known.sent_in_pauses = 0;
     put(FlowReading{known.listed, reading, known.state});
 }
 

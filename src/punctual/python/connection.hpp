@@ -25,6 +25,10 @@ public:
     std::shared_future<CommandResult> send(FlowId flow, std::span<const std::string> words, Instant issued);
     /// After how long without a word from the program a command to some open valve is overdue.
     [[nodiscard]] std::optional<Duration> commands_overdue_after() const;
+    /// Tells the controller of the readings that have expired in the inbox, or have waited there for this long.
+    void review_inbox(Duration patience);
+    /// This thread has been paused with the program for so long.
+    void on_resumed(Duration pause);
 
     client::ControllerClient plant;
 
@@ -41,6 +45,8 @@ private:
         std::shared_ptr<const ListedFlow> listed;
         FlowState state = FlowState::pending;
         std::uint64_t version = 0;  ///< Of the last lists that had it.
+        std::optional<Serial> last_serial;
+        Serial sent_in_pauses = 0;  ///< At most, of those that no later reading has accounted for.
     };
 
     net::Loop& loop_;
@@ -50,6 +56,8 @@ private:
     std::map<FlowId, Known> flows_;
     std::map<Address, std::string> devices_;
     std::uint64_t version_ = 0;
+    std::map<FlowId, int> backlogs_;  ///< As the controller was last told.
+    Instant resumed_ = Instant::min();
     std::set<FlowId> valves_;
     std::map<CommandId, std::promise<CommandResult>> commands_;
 };

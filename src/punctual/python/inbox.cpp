@@ -32,6 +32,21 @@ std::vector<Reading> Inbox::take_expired() {
     return std::exchange(expired_, {});
 }
 
+std::map<FlowId, int> Inbox::backlogs(Instant before) {
+    const std::lock_guard lock(mutex_);
+    std::map<FlowId, int> counts;
+    for (const FlowReading& waiting : readings_) {
+        if (waiting.reading.handed_over < before || counts.contains(waiting.reading.flow))
+            ++counts[waiting.reading.flow];
+    }
+    return counts;
+}
+
+void Inbox::count_late(std::uint64_t readings) {
+    const std::lock_guard lock(mutex_);
+    losses_.late_readings += readings;
+}
+
 void Inbox::forget(const std::set<FlowId>& flows) {
     const std::lock_guard lock(mutex_);
     std::erase_if(readings_, [&](const FlowReading& waiting) { return flows.contains(waiting.reading.flow); });

@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <set>
@@ -55,6 +56,10 @@ public:
     void announce() { filled_.notify_all(); }
     /// Takes out the readings that have expired since the last call. That is all that bounds their number.
     std::vector<Reading> take_expired();
+    /// How many readings wait, for each flow that has one from before this instant.
+    std::map<FlowId, int> backlogs(Instant before);
+    /// Counts readings that passed while the connection was paused with the program.
+    void count_late(std::uint64_t readings);
     void forget(const std::set<FlowId>& flows);
 
     /// Never waits. Changes come before readings, and are left where they are unless `with_changes`.

@@ -55,9 +55,22 @@ auto ask(Session& session, const Work& work) {
     return answer;
 }
 
+/// The sessions that exist. A daemon thread keeps its session past Python's end, and the session's own thread must not
+/// run on into the C library's exit handlers, which take OpenSSL apart.
+std::set<Session*> sessions;
+std::mutex sessions_mutex;
+
+void close_sessions() {
+    const std::lock_guard lock(sessions_mutex);
+    for (Session* session : sessions) session->close();
+}
+
 struct EndSession {
     void operator()(Session* session) const {
-        if (!session->inherited()) std::default_delete<Session>()(session);
+        if (session->inherited()) return;
+        const std::unique_ptr<Session> ending(session);
+        const std::lock_guard lock(sessions_mutex);
+        sessions.erase(session);
     }
 };
 using SessionHolder = std::unique_ptr<Session, EndSession>;
@@ -76,6 +89,10 @@ SessionHolder connect(const std::string& folder, const std::string& role_name, d
     if (const std::string warning = access.credential.file->warning(); !warning.empty())
         py::module_::import("warnings").attr("warn")(warning);
     SessionHolder session(new Session(access, role, from_seconds(timeout)));
+    {
+        const std::lock_guard lock(sessions_mutex);
+        sessions.insert(session.get());
+    }
     try {
         await(*session, session->connected());
     } catch (const std::runtime_error& error) {
@@ -156,7 +173,16 @@ struct Sent {
     Session* session;
     std::shared_future<CommandResult> result;
 
-    [[nodiscard]] bool done() const { return is_ready(result); }
+    [[nodiscard]] bool done() const {
+        try {
+            // The client's thread may be paused with the program, and only that thread can end the command.
+            if (!is_ready(result)) perform(*session, [](Connection& to) { to.plant.at_once([](Instant /*now*/) {}); });
+        } catch (const std::exception&) {
+            // The connection has ended, so `wait` raises at once.
+            return true;
+        }
+        return is_ready(result);
+    }
     [[nodiscard]] py::tuple wait() const {
         const CommandResult ended = await(*session, result);
         return py::make_tuple(name(ended.outcome), ended.why, to_ms(ended.ended - ended.issued) / 1000);
@@ -205,6 +231,7 @@ void translate(std::exception_ptr thrown) {
 
 PYBIND11_MODULE(_native, module) {
     py::register_local_exception_translator(translate);
+    Py_AtExit(close_sessions);
     bind_reading(module);
     py::enum_<RowKind>(module, "RowKind")
         .value("arrival", RowKind::arrival)

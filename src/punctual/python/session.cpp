@@ -56,7 +56,7 @@ void Session::serve(const client::Access& access, ControllerRole role, Duration 
     connection_ = &connection;
     connected_.set_value();
     const net::Ticker review(*loop_, tick, [&] {
-        for (const Reading& reading : inbox.take_expired()) connection.plant.missed(reading);
+        connection.review_inbox(tick);
         pause_while_program_hangs();
     });
     loop_->run();
@@ -69,7 +69,11 @@ void Session::pause_while_program_hangs() {
     const std::optional<Duration> limit = connection_->commands_overdue_after();
     if (!limit) return;
     std::unique_lock lock(mutex_);
-    touched_.wait(lock, [&] { return ended_ || net::machine_now() <= last_touch_ + *limit + tick; });
+    const auto is_alive = [&] { return ended_ || net::machine_now() <= last_touch_ + *limit + tick; };
+    if (is_alive()) return;
+    const net::MachineTime paused = net::machine_now();
+    touched_.wait(lock, is_alive);
+    connection_->on_resumed(net::machine_now() - paused);
 }
 
 }  // namespace punctual::python

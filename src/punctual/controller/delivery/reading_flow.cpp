@@ -293,6 +293,7 @@ void ReadingFlow::hand_over(const Arrival& arrival) {
     advance(arrival.serial + 1, arrival.sent_after);
     handed_over_ |= 1;
     losses_running_ = 0;
+    if (queued_ > 0 && queued_ < window_messages) ++queued_;
     follow_pace(arrival.sent_after, 1, arrival.serial);
     count_on_time(arrival.sent_after, delay);
     if (admission().admitted()) silence().add_on_time(sent, spec());
@@ -389,7 +390,7 @@ Instant ReadingFlow::budget_lasts_until() const {
 Instant ReadingFlow::budget_lasts_until(Duration closest) const {
     // An alarm's first and a new life's may both come at once. The smallest budget has no room to allow for that.
     const int second_at_once = may_burst(spec()) && budget() > 2 ? 1 : 0;
-    return may_exceed_at(budget_left() - second_at_once, closest);
+    return may_exceed_at(budget_left() - second_at_once - queued_, closest);
 }
 
 Instant ReadingFlow::may_exceed_at(int misses, Duration closest) const {
@@ -513,7 +514,7 @@ std::optional<Instant> ReadingFlow::renewal() const {
 }
 
 Unsaved ReadingFlow::unsaved_at(Duration spacing) const {
-    if (!may_promise() && settled_until_ > admission().admitted_until()) return {};
+    if (!may_promise() && (!admission().has_promised() || settled_until_ > admission().admitted_until())) return {};
     // A mark ends what can still turn out to have been promised.
     const std::int64_t before_mark =
         may_promise() ? window_messages : (admission().admitted_until() - settled_until_) / fastest_pace() + 2;

@@ -18,6 +18,7 @@ public:
     void on_replaced() override;
     /// It expired on its way to the application.
     void on_withheld(const Reading& reading);
+    void set_queued(int readings) { queued_ = std::max(readings, 0); }
     /// The stored readings that could show that an assumed miss did not happen. Its exposures take turns.
     std::optional<HistoryQuery> rows_wanted();
     void on_rows(const std::vector<HistoryRow>& rows);
@@ -116,6 +117,7 @@ private:
     std::uint64_t handed_over_ = 0;
     /// How often news has shown a loss, since the last reading on time. One outage shows once, however long it was.
     std::int64_t losses_running_ = 0;
+    int queued_ = 0;                ///< Readings that count as on time, but may yet expire in the application's queue.
     std::vector<Waiting> waiting_;  ///< By serial.
     std::optional<Offered> first_offered_;
     std::optional<Offered> last_offered_;

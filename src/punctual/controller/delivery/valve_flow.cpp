@@ -48,7 +48,7 @@ constexpr Duration longest_wait_for_a_command = 45s;
 void ValveFlow::send(CommandId id, const Payload& payload, Instant issued) {
     const Sent command{.id = id, .payload = payload, .issued = issued, .promised = admission().promised(issued)};
     last_issued_ = issued;
-    if (expects_gain_ && is_open() && awaiting_bid_.size() < max_unsettled) {
+    if (expects_gain_ && is_wanted() && awaiting_bid_.size() < max_unsettled) {
         awaiting_bid_.push_back(command);
         ++around().commands_in_flight;
     } else {
@@ -91,8 +91,7 @@ void ValveFlow::dispatch(Sent command, bool in_charge) {
     if (!route) {
         around().drops.on_drop(spec().id, around().gateways.serve(now) ? DropReason::no_route : DropReason::no_gateway);
         end(sent, CommandOutcome::not_sent, "no answering gateway has a way to the valve");
-    } else if (now < around().gateways.back_at() + shortest_listening) {
-        // A valve that has restarted meanwhile would not know that this controller is fenced.
+    } else if (may_be_fenced()) {
         around().drops.on_drop(spec().id, DropReason::no_gateway);
         end(sent, CommandOutcome::not_sent, "another controller may have taken over while no gateway was heard");
     } else if (expires <= now) {
@@ -196,6 +195,8 @@ FlowStatus ValveFlow::status() const {
     status.in_charge = charge_.held();
     Lookout lookout(around().now);
     status.vacant = around().last_receipt == never && may_take(lookout);
+    status.reachable =
+        routes_.best(around().now, around().gateways) && !may_be_fenced() && sent_.size() < max_unsettled;
     if (!rival().empty()) {
         status.budget_left = rival_claim_.budget_left;
         status.bound = rival_claim_.bound;
@@ -262,6 +263,8 @@ bool ValveFlow::has_listened(Lookout& lookout) const {
     return listening != never && lookout.passed(listening + shortest_listening);
 }
 
+bool ValveFlow::may_be_fenced() const { return around().now < around().gateways.back_at() + shortest_listening; }
+
 bool ValveFlow::may_take(Lookout& lookout) const {
     if (charge_.held() || around().observer() || !around().gateways.serve(around().now)) return false;
     const Duration long_wire = around().gateways.long_wire();
@@ -278,7 +281,7 @@ bool ValveFlow::has_let_a_primary_go_first(Lookout& lookout) const {
 }
 
 void ValveFlow::review_charge(Lookout& lookout) {
-    const bool wanted = is_open() && around().last_receipt == never;
+    const bool wanted = is_wanted();
     if ((wanted || !awaiting_bid_.empty()) && may_take(lookout) && has_let_a_primary_go_first(lookout)) {
         // One that insists is in no race.
         if (insisting() || around().bids.contend(spec().id, lookout)) take_charge();

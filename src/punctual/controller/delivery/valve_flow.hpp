@@ -68,9 +68,13 @@ private:
     std::optional<Serial> complete(SavedBudget& saving) override;
     [[nodiscard]] std::string_view rival() const override;
 
+    /// It is open, and no planned exit has begun.
+    [[nodiscard]] bool is_wanted() const { return is_open() && around().last_receipt == never; }
     [[nodiscard]] bool insisting() const { return around().now < insisting_until_; }
     /// Whether it would have heard another controller's claims by now.
     bool has_listened(Lookout& lookout) const;
+    /// A valve that has restarted while no gateway was heard would not know that this controller is fenced.
+    [[nodiscard]] bool may_be_fenced() const;
     bool may_take(Lookout& lookout) const;
     bool has_let_a_primary_go_first(Lookout& lookout) const;
     void review_charge(Lookout& lookout);

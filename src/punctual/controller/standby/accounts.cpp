@@ -13,9 +13,10 @@ std::uint16_t aged(std::int64_t age, std::int64_t by) {
     return static_cast<std::uint16_t>(std::min(age + by, window_messages));
 }
 
-void add_later(Account& account, std::int64_t messages) {
+/// So many `messages` have followed its checkpoint, and so many of them its writer's last promise.
+void add_later(Account& account, std::int64_t messages, std::int64_t after_end) {
     account.later = aged(account.later, messages);
-    if (account.gone_for) account.gone_for = aged(*account.gone_for, messages);
+    if (account.gone_for) account.gone_for = aged(*account.gone_for, after_end);
     if (account.later > oldest_age) account.miss_ages.clear();
 }
 
@@ -97,7 +98,7 @@ bool Accounts::settle(const Others& others) {
 }
 
 void Accounts::age() {
-    for (Account& account : accounts_) add_later(account, 1);
+    for (Account& account : accounts_) add_later(account, 1, 1);
 }
 
 void Accounts::age_by_writer(const SavedBudget& saved, std::int64_t commands) {
@@ -108,9 +109,7 @@ void Accounts::age_by_writer(const SavedBudget& saved, std::int64_t commands) {
         }
         // They followed an account's further misses only if their sender had found its writer gone.
         const Account copy = copy_in(saved, account.writer);
-        const std::optional<std::uint16_t> gone_for = account.gone_for;
-        add_later(account, commands);
-        if (!copy.gone_for || copy.stamp != account.stamp) account.gone_for = gone_for;
+        add_later(account, commands, copy.gone_for && copy.stamp == account.stamp ? commands : 0);
     }
 }
 
@@ -120,7 +119,11 @@ bool Accounts::count_to(Serial next) {
         // Its writer may be a few readings ahead. One that is a block ahead wrote of another transmitter.
         if (account.counted_to >= next && account.counted_to - next < serial_block) continue;
         const int before = further_in(account);
-        add_later(account, sent_between(std::exchange(account.counted_to, next), next));
+        const Serial from = std::exchange(account.counted_to, next);
+        // Its writer may have promised for hours since it saved, so only readings from after its end age the further
+        // misses.
+        const Serial after_end = account.open ? std::max(from, account.open->until.value_or(next)) : from;
+        add_later(account, sent_between(from, next), sent_between(after_end, next));
         left = left || further_in(account) != before;
     }
     return left;

@@ -86,7 +86,7 @@ void Succession::on_settled(Serial next, Instant sent_after) {
         // Serials that have gone back say nothing.
         if (!account.gone_for || !account.open || account.open->until || next < account.open->from) return;
         account.open->end_before(next);
-        changed_ = true;
+        changed_ = to_save_ = true;
     });
 }
 
