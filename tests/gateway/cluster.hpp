@@ -52,6 +52,7 @@ public:
         void write(StoreWrite write) override;
         void read(const StoreRead& read) override;
         [[nodiscard]] bool short_of_room() const override { return crowded; }
+        [[nodiscard]] bool has_room_to_spare() const override { return !crowded && !half_of_reserve_gone; }
         [[nodiscard]] UtcTime utc(Instant /*now*/) const override { return cluster.utc() + clock_step; }
         void on_drop(FlowId /*flow*/, DropReason reason) override { ++drops[reason]; }
 
@@ -74,6 +75,7 @@ public:
         Duration read_time = 1ms;
         bool disk_full = false;
         bool crowded = false;  ///< It takes writes, but has to drop all that it can.
+        bool half_of_reserve_gone = false;
         std::size_t reads = 0;
 
         Directory mesh_directory;

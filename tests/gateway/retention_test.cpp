@@ -154,5 +154,15 @@ TEST(Retention, ATrimOfTheLastSegmentsIsNotTakenForDamage) {
     EXPECT_EQ(cluster[0].counters().torn_entries, 0);
 }
 
+TEST(Retention, DisksThatRunOutOfRoomHaveTheirRowsCopiedToOthersFirst) {
+    Cluster cluster(6);
+    cluster.run_with_readings(15s, 3ms);
+    for (const std::size_t gateway : {0, 1, 2, 3}) cluster[gateway].half_of_reserve_gone = true;
+    cluster.run_for(5s);
+    for (const std::size_t gateway : {0, 1, 2, 3}) EXPECT_EQ(cluster[gateway].counters().repaired_batches, 0);
+    crowd_disks(cluster, {0, 1, 2, 3});
+    EXPECT_EQ(cluster.under_replicated(), 0);
+}
+
 }  // namespace
 }  // namespace punctual::testing

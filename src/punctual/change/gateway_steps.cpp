@@ -5,6 +5,7 @@
 #include "punctual/core/membership.hpp"
 #include "punctual/core/quorum.hpp"
 #include "punctual/gateway/directory_keeper.hpp"
+#include "punctual/gateway/ring.hpp"
 
 namespace punctual::change {
 namespace {
@@ -56,6 +57,7 @@ private:
     [[nodiscard]] std::optional<Waiting> await_life(const std::set<std::string>& gateways) const;
     [[nodiscard]] std::optional<Waiting> await_lists(const std::set<std::string>& gateways) const;
     [[nodiscard]] NextStep end_by_majority(const GatewayChange& change, Waiting for_dead) const;
+    [[nodiscard]] std::optional<Waiting> await_room(const std::string& leaver) const;
     [[nodiscard]] NextStep give_vote(const std::string& newcomer) const;
     [[nodiscard]] std::optional<NextStep> await_empty_cell(const std::string& leaver) const;
 
@@ -129,6 +131,7 @@ NextStep Judge::go_on(const GatewayChange& change) {
     if (stays) return give_vote(gateway);
     if (stage == retiring) {
         if (auto waiting = await_all(&ChangeProgress::has_copies, "to copy the history of " + gateway)) return *waiting;
+        if (auto waiting = await_room(gateway)) return *waiting;
         // If a store has been lost meanwhile, the leaver must first say that its rows have their second copies.
         const auto waiting = await_all(&ChangeProgress::caught_up, "to catch up with the history");
         if (waiting && !is_dead(gateway)) return *waiting;
@@ -164,6 +167,18 @@ NextStep Judge::end_by_majority(const GatewayChange& change, Waiting for_dead) c
     if (!progress_of(gateway).whole) return Waiting{gateway + " to copy the checkpoints", for_dead.cure};
     if (!progress_of(gateway).hears_controllers) return Waiting{"every controller to reach " + gateway};
     return GatewayStep{.gateway = gateway, .stage = joining, .by_majority = true};
+}
+
+std::optional<Waiting> Judge::await_room(const std::string& leaver) const {
+    std::vector<std::string> small;
+    std::ranges::copy_if(others_, std::back_inserter(small),
+                         [this](const std::string& each) { return progress_of(each).declines_history; });
+    // Each row is offered to that many gateways, and is lost only if they all decline it.
+    if (small.size() < std::min(home_disks, others_.size())) return std::nullopt;
+    return Waiting{
+        fmt::format("{} to have room for the older history that only {} keeps", fmt::join(small, ", "), leaver),
+        fmt::format("Give them its --keep-days, its --keep-gib and enough disk. To give that history up, switch {} off",
+                    leaver)};
 }
 
 NextStep Judge::give_vote(const std::string& newcomer) const {

@@ -7,7 +7,7 @@
 
 #include "punctual/cli/command.hpp"
 #include "punctual/host/log_line.hpp"
-#include "punctual/plant/plant.hpp"
+#include "punctual/plant/unreadable_file.hpp"
 #include "punctual/plant/words.hpp"
 
 namespace punctual::cli {
@@ -77,7 +77,8 @@ int main(int argc, char** argv) {
     } catch (const punctual::BadInput& error) {
         punctual::host::flush_log();
         std::cerr << error.what() << '\n';
-        return static_cast<int>(ExitStatus::bad_input);
+        const bool may_pass = dynamic_cast<const punctual::UnreadableFile*>(&error) != nullptr;
+        return static_cast<int>(may_pass ? ExitStatus::failed : ExitStatus::bad_input);
     } catch (const std::exception& error) {
         punctual::host::flush_log();
         std::cerr << "punctual: " << error.what() << '\n';

@@ -6,8 +6,8 @@
 
 #include "punctual/net/credential_file.hpp"
 #include "punctual/net/tls.hpp"
-#include "punctual/plant/plant.hpp"
 #include "punctual/plant/toml_section.hpp"
+#include "punctual/plant/unreadable_file.hpp"
 
 namespace punctual::client {
 namespace {
@@ -69,7 +69,9 @@ Access read_access(const std::filesystem::path& folder) {
     } catch (const BadInput&) {
         throw;
     } catch (const std::system_error& error) {
-        throw BadInput(error.what());
+        const std::string text = fmt::format("{}: {}", file.string(), error.code().message());
+        if (is_fault_of_machine(error.code())) throw UnreadableFile(text);
+        throw BadInput(text);
     } catch (const std::runtime_error& error) {
         throw BadInput(fmt::format("{}: {}", file.string(), error.what()));
     }

@@ -164,7 +164,11 @@ Holdings BatchLog::take_page(const wire::Page& page) {
     if (closed_ || waiting_bytes() > max_waiting_bytes) return {};
     if (!declined.empty()) expiry_.forgo(declined, declined_until);
     if (taken.empty()) return declined;
-    Entry& entry = taken_until + fresh < today_ ? old_pages_.emplace_back() : next_;
+    const bool is_fresh = taken_until + fresh >= today_;
+    const bool shares = !old_pages_.empty() && old_pages_.back().bytes.size() <= shared_page_bytes &&
+                        std::min(taken_until, old_pages_.back().waiters.back().date) + recent > today_;
+    if (!is_fresh && !shares) old_pages_.emplace_back();
+    Entry& entry = is_fresh ? next_ : old_pages_.back();
     for (const auto& [batch, date] : taken) add_to(entry, *batch, date, expiry_.birth_of(date, page), Source::repair);
     counters_.repaired_batches += taken.size();
     return declined;

@@ -17,6 +17,10 @@ namespace punctual {
 /// A gateway's disk as a set of batches. All that is appended during one sync shares the next.
 class BatchLog final : public StoreHost {
 public:
+    /// Repair brings rows of up to this age as fast as it can. Their pages share a sync until it has so many bytes.
+    static constexpr Duration recent = 10min;
+    static constexpr std::size_t shared_page_bytes = std::size_t{512} << 10;
+
     /// Who is waiting for a batch to be synced.
     enum class Source : std::uint8_t { own, peer, repair };
     using OnSynced = std::function<void(Instant now, const BatchId& batch, Source source)>;
@@ -94,6 +98,7 @@ public:
     [[nodiscard]] const Misdating& misdating() const { return misdating_; }
     /// Whether rows of this time may have been trimmed.
     [[nodiscard]] bool is_past_retention(UtcTime time) const { return expiry_.is_past(expiry_.trimmed(), time); }
+    [[nodiscard]] bool is_crowded() const { return !store_.has_room_to_spare(); }
     /// Whether what went for room or size may come back.
     [[nodiscard]] bool has_room() const;
     /// A time that the log has surely reached, by the segments that are dated no later than this.
@@ -110,7 +115,7 @@ private:
     struct Waiter {
         BatchId batch;
         wire::TimeSpan times;
-        std::optional<UtcTime> date;
+        UtcTime date;
         std::optional<UtcTime> birth;
         Source source = Source::own;
     };

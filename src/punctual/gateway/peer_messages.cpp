@@ -46,8 +46,9 @@ bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, w
                    [&](const wire::Batch& batch) { log.append(batch, BatchLog::Source::peer); },
                    [&](const wire::Synced& synced) { replicator.on_synced(now, synced.id, peer); },
                    [&](const wire::Ping& ping) {
-                       to_peers.send(link, wire::Pong{ping.sent_at, ports.wall_clock.utc(now),
-                                                      log.health_as_keeper(now), clients.controllers(now)});
+                       to_peers.send(link,
+                                     wire::Pong{ping.sent_at, ports.wall_clock.utc(now), log.health_as_keeper(now),
+                                                clients.controllers(now), log.is_crowded()});
                    },
                    [&](const wire::Pong& pong) { ring.on_pong(now, peer, pong); },
                    [&](const wire::Offer& offer) { repair.on_offer(now, peer, offer); },

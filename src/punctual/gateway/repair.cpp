@@ -9,9 +9,8 @@ constexpr Duration offer_period = 2s;
 constexpr Duration offer_life = 3 * offer_period;
 constexpr Duration settling_time = 50ms;
 constexpr Duration answer_time = 1s;
-constexpr Duration recent = 10min;
-// A page is fetched while the last is being synced, but no more pile up in front of live batches.
-constexpr std::size_t max_waiting_bytes = std::size_t{256} << 10;
+// Pages are fetched while the last are being synced, but no more than share the next sync.
+constexpr std::size_t max_waiting_bytes = BatchLog::shared_page_bytes;
 constexpr std::size_t max_page_bytes = std::size_t{1} << 20;
 constexpr Duration disk_wait = 1ms;
 
@@ -52,13 +51,16 @@ void Repair::make_offers(Instant now) {
     const bool own_disk_works = log_.health_as_keeper(now) != wire::DiskHealth::failed;
     std::map<Address, Holdings> offers;
     for (const Holdings::Stream& stream : log_.holdings().streams()) {
-        for (const Address keeper : ring_.keepers(now, stream.id.origin, own_disk_works)) offers[keeper].add(stream);
+        for (const Address keeper : ring_.keepers(now, stream.id.origin, own_disk_works, log_.is_crowded()))
+            offers[keeper].add(stream);
     }
     // An empty offer is sent too, since a peer may be waiting for one, to catch up.
     for (const Ring::Member& member : ring_.others()) {
         if (!member.works(now)) continue;
         wire::Offer offer{std::move(offers[member.address])};
         stores_.describe(member.address, offer);
+        offer.stored_bytes = counters_.stored_bytes;
+        offer.keeps_for = config_.retention.age;
         if (const auto donor = donors_.find(member.address); donor != donors_.end() && donor->second.awaits_taken) {
             offer.taken = donor->second.offered;
             offer.taken.remove(donor->second.missing);
@@ -75,6 +77,10 @@ void Repair::on_offer(Instant now, Address from, const wire::Offer& offer) {
     donor.offered = offer.awaits_taken ? offer.batches : Holdings{};
     const bool begins_to_wait = !std::exchange(donor.awaits_taken, offer.awaits_taken) && offer.awaits_taken;
     owes_answer_ = owes_answer_ || begins_to_wait;
+    // Logs with the same limits differ a little, and so do the rows that they have trimmed.
+    const bool is_larger = offer.stored_bytes > counters_.stored_bytes + counters_.stored_bytes / 4 + max_page_bytes;
+    donor.keeps_more = is_larger || offer.keeps_for > config_.retention.age;
+    donor.declined_some = false;
     donor.offered_at = now;
     donor.is_current = true;
     donor.reached.reset();
@@ -87,6 +93,7 @@ void Repair::on_offer(Instant now, Address from, const wire::Offer& offer) {
 void Repair::settle(Address address, Donor& donor) {
     const bool lacked_some = !donor.missing.empty();
     donor.missing.remove(log_.holdings());
+    donor.declined_some = donor.declined_some || donor.missing.overlaps(declined_);
     donor.missing.remove(declined_);
     if (!donor.missing.empty()) return;
     donor.was_level = donor.is_current;
@@ -132,7 +139,7 @@ void Repair::on_wakeup(Instant now) {
 }
 
 bool Repair::is_old(Instant now, std::optional<UtcTime> reached) const {
-    return reached && *reached < clock_.utc(now) - recent;
+    return reached && *reached < clock_.utc(now) - BatchLog::recent;
 }
 
 void Repair::on_want(Address from, wire::Want want) {

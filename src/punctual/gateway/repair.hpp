@@ -30,6 +30,11 @@ public:
         return donors_.contains(peer) && donors_.at(peer).was_level;
     }
 
+    /// Whether that peer keeps a longer history, of which this disk has declined a part.
+    [[nodiscard]] bool keeps_less_than(Address peer) const {
+        return donors_.contains(peer) && donors_.at(peer).keeps_more && donors_.at(peer).declined_some;
+    }
+
     void on_wakeup(Instant now);
     [[nodiscard]] Instant next_wakeup() const { return fetch_at_; }
 
@@ -41,6 +46,8 @@ private:
         bool awaits_taken = false;
         bool is_current = false;  ///< Its offer has come since the directory last changed.
         bool was_level = false;
+        bool keeps_more = false;
+        bool declined_some = false;  ///< Of its last offer.
         Instant offered_at;
         /// Batches in an offer may still be on their way here from their origin.
         Instant not_before;

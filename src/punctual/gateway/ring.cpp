@@ -94,7 +94,7 @@ void Ring::watch(Instant now, const Holdings& held) {
     const auto watch_from = [&](Address origin, std::size_t enough) {
         walk(origin, [&](const Member* member) {
             if (member != nullptr) watched.insert(member->address);
-            return (member != nullptr && !member->works_well(now)) || --enough > 0;
+            return (member != nullptr && (!member->works_well(now) || member->pong.crowded)) || --enough > 0;
         });
     };
     // One more than the home, to have a spare at hand. A peer that is not known to work is not counted, so when many
@@ -144,18 +144,22 @@ std::string Ring::name_of(Address address) const {
     return member != nullptr ? member->name : fmt::format("gateway {}", number(address));
 }
 
-std::vector<Address> Ring::keepers(Instant now, Address origin, bool own_disk_works) const {
+std::vector<Address> Ring::keepers(Instant now, Address origin, bool own_disk_works, bool own_disk_crowded) const {
     std::vector<Address> found;
     std::size_t passed = 0;
     std::size_t working = 0;
+    std::size_t with_room = 0;
+    const auto lacks_disks = [&] { return passed < home_disks || working < 2; };
     walk(origin, [&](const Member* member) {
         const std::size_t weight = counts(member != nullptr ? member->address : self_) ? 1 : 0;
+        const bool crowded = member != nullptr ? member->pong.crowded : own_disk_crowded;
         if (member != nullptr ? member->works(now) : own_disk_works) {
+            if (member != nullptr && (lacks_disks() || !crowded)) found.push_back(member->address);
             working += weight;
-            if (member != nullptr) found.push_back(member->address);
+            with_room += crowded ? 0 : weight;
         }
         passed += weight;
-        return passed < home_disks || working < 2;
+        return lacks_disks() || with_room < 2;
     });
     return found;
 }

@@ -75,7 +75,9 @@ public:
     [[nodiscard]] const Member* find(Address address) const;
     [[nodiscard]] std::string name_of(Address address) const;
     /// The other working gateways that should hold `origin`'s batches: its home, and past that enough to make two.
-    [[nodiscard]] std::vector<Address> keepers(Instant now, Address origin, bool own_disk_works) const;
+    /// While fewer than two of those have room to spare, the next that do are keepers too.
+    [[nodiscard]] std::vector<Address> keepers(Instant now, Address origin, bool own_disk_works,
+                                               bool own_disk_crowded) const;
 
 private:
     /// Visits the ring from `origin` until `visit` returns false. It is given this gateway as a null pointer.

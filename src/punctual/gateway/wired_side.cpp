@@ -116,6 +116,9 @@ wire::ChangeProgress WiredSide::Parts::progress(Instant now) const {
     const auto has_given_all = [&](const Ring::Member& member) {
         return repair.is_level_with(member.address) || (ring.is_changing(member.address) && !member.works(now));
     };
+    const auto has_more = [&](const Ring::Member& member) {
+        return ring.is_changing(member.address) && repair.keeps_less_than(member.address);
+    };
     Coverage mesh = ports.mesh.coverage(now);
     return {.lists = directory.stamp(),
             .serving = counters.serving,
@@ -126,7 +129,8 @@ wire::ChangeProgress WiredSide::Parts::progress(Instant now) const {
             .hears_controllers = !serving.misses_a_controller(),
             .cells = std::move(mesh.cells),
             .stranded = std::move(mesh.stranded),
-            .channels = std::move(mesh.channels)};
+            .channels = std::move(mesh.channels),
+            .declines_history = std::ranges::any_of(ring.others(), has_more)};
 }
 
 void WiredSide::Parts::keep_block_of(const wire::Checkpoint& news) {

@@ -7,7 +7,7 @@
 #include <cstring>
 #include <fstream>
 
-#include "punctual/plant/plant.hpp"
+#include "punctual/plant/unreadable_file.hpp"
 
 namespace punctual {
 
@@ -16,6 +16,11 @@ void Mistakes::add(const std::string& file, std::size_t line, const std::string&
     const auto place = static_cast<std::size_t>(std::ranges::find(files_, file) - files_.begin());
     if (place == files_.size()) files_.push_back(file);
     listed_.push_back({place, line, cause});
+}
+
+void Mistakes::add_read_error(const std::string& file, std::error_code error) {
+    add(file, 0, "cannot be read: " + error.message());
+    machine_failed_ = machine_failed_ || is_fault_of_machine(error);
 }
 
 void Mistakes::throw_if_any() {
@@ -27,7 +32,9 @@ void Mistakes::throw_if_any() {
                                   : fmt::format("{}:{}: {}", files_[file], line, cause));
     }
     if (count_ > most_listed) lines.push_back(fmt::format("and {} more mistakes", count_ - most_listed));
-    throw BadInput(fmt::format("{}", fmt::join(lines, "\n")));
+    const std::string text = fmt::format("{}", fmt::join(lines, "\n"));
+    if (machine_failed_) throw UnreadableFile(text);
+    throw BadInput(text);
 }
 
 std::optional<double> Place::within(std::string_view key, double value, limits::Range range) const {
@@ -76,13 +83,17 @@ std::optional<std::string> read_text(const std::filesystem::path& file, Mistakes
         mistakes.add(file.string(), 0, cause);
         return std::nullopt;
     };
+    const auto fail = [&](std::error_code error) {
+        mistakes.add_read_error(file.string(), error);
+        return std::nullopt;
+    };
     std::error_code error;
     const std::uintmax_t size = std::filesystem::file_size(file, error);
-    if (error) return refuse("cannot be read: " + error.message());
+    if (error) return fail(error);
     if (size > most_bytes) return refuse(fmt::format("is larger than {} MiB", most_bytes >> 20));
     std::string text(size, '\0');
     if (!std::ifstream(file, std::ios::binary).read(text.data(), static_cast<std::streamsize>(size))) {
-        return refuse("cannot be read: " + std::generic_category().message(errno));
+        return fail({errno, std::generic_category()});
     }
     if (text.find('\0') != std::string::npos) {
         return refuse("is not UTF-8 text (a workbook, or UTF-16?); save it as UTF-8, or as \"CSV UTF-8\"");

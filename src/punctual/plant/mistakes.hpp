@@ -15,6 +15,8 @@ class Mistakes {
 public:
     /// `line` is 0 for the file as a whole.
     void add(const std::string& file, std::size_t line, const std::string& cause);
+    /// If that is the machine's fault, what is thrown is an `UnreadableFile`.
+    void add_read_error(const std::string& file, std::error_code error);
     [[nodiscard]] std::size_t count() const { return count_; }
     /// Throws BadInput, with the files in the order of their first mistake and each file's lines in order.
     void throw_if_any();
@@ -30,6 +32,7 @@ private:
     std::vector<std::string> files_;
     std::vector<Mistake> listed_;
     std::size_t count_ = 0;
+    bool machine_failed_ = false;
 };
 
 /// A line of a user's file, with the checks that values get in every kind of file. A check that fails adds a mistake.

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <limits>
 
 #include "punctual/net/files.hpp"
 
@@ -26,12 +27,20 @@ constexpr std::uint64_t least_unused_bytes = 512 << 10;
 constexpr std::uint64_t most_left_free_bytes = std::uint64_t{1} << 30;
 // Twice the shared memory that SQLite makes anew at each opening.
 constexpr std::uint64_t opening_bytes = 64 << 10;
+// XFS makes no new file unless a few hundred KiB are free.
+constexpr std::uint64_t most_opening_bytes = 1 << 20;
 constexpr const char* opening_room_file = "reserve";
 // SQLite takes a log without a valid header to be empty.
 constexpr std::array<char, 32> blank_header{};
 
 fs::path log_of(fs::path file) { return file.concat("-wal"); }
 fs::path second_name(const fs::path& file) { return file.parent_path() / opening_room_file; }
+
+/// False on a file system that shares no blocks.
+bool unshare(const net::Descriptor& file, std::uint64_t from, std::uint64_t bytes) {
+    return fallocate(file.number(), FALLOC_FL_UNSHARE_RANGE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(from),
+                     static_cast<off_t>(bytes)) == 0;
+}
 
 }  // namespace
 
@@ -79,11 +88,20 @@ void Room::secure(std::uint64_t reserve) {
     // Beyond the file's end, so that no copy of the store has them. If it fails, the next commit tries again.
     if (held < used + reserve && may_grow(held + reserve_step_bytes, reserve_step_bytes))
         std::ignore = fallocate(blocks_.number(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(held), reserve_step_bytes);
+    unshare_some(size);
     spare_ = fits && (held >= used + reserve / 2 + 4 * least_unused_bytes || may_grow(held, step_bytes));
     short_ = !fits || (!spare_ && held < used + least_unused_bytes);
     // While a reader holds up the log, deleting rows only makes that longer.
     if (short_ && file_size(log_of(file_)) > 2 * log_bytes) short_ = false;
     if (!fits) throw std::runtime_error(fmt::format("{}: the disk is full", file_.string()));
+}
+
+// A copy on the same XFS shares the store's blocks, and overwriting one of those takes a free one.
+void Room::unshare_some(std::uint64_t size) {
+    if (unshared_to_ >= size || !may_grow(size, step_bytes)) return;
+    if (unshared_to_ == 0) unshare(net::open_file(log_of(file_), O_WRONLY), 0, log_allotted_);
+    const bool can = unshare(blocks_, unshared_to_, step_bytes);
+    unshared_to_ = can ? unshared_to_ + step_bytes : std::numeric_limits<std::uint64_t>::max();
 }
 
 // A small store leaves only as much free as it takes, so that it keeps some history on a small or crowded disk.
@@ -113,7 +131,7 @@ bool give_up_some_room(const fs::path& file) {
     auto header = blank_header;
     if (read(log.number(), header.data(), header.size()) <= 0 || header != blank_header) return false;
     const std::uint64_t size = file_size(log_of(file));
-    return size > opening_bytes && fs::space(file).available < opening_bytes &&
+    return size > opening_bytes && fs::space(file).available < most_opening_bytes &&
            ftruncate(log.number(), static_cast<off_t>(size - opening_bytes)) == 0;
 }
 

@@ -25,6 +25,7 @@ public:
 
 private:
     void allot_log();
+    void unshare_some(std::uint64_t size);
     /// The file's bytes, and the blocks that it has beyond its end.
     [[nodiscard]] std::uint64_t allotted() const;
     [[nodiscard]] bool may_grow(std::uint64_t size, std::uint64_t step) const;
@@ -36,6 +37,7 @@ private:
     sql::Statement free_pages_;
     std::uint64_t page_bytes_;
     std::uint64_t log_allotted_ = 0;
+    std::uint64_t unshared_to_ = 0;
     bool short_ = false;
     bool spare_ = true;
 };

@@ -37,11 +37,12 @@ struct ChangeProgress {
     std::vector<Address> cells;          ///< The gateways in the mesh's plan.
     std::vector<Address> stranded;       ///< The devices that can't do without the gateway that is leaving.
     std::vector<std::uint8_t> channels;  ///< Those that the whole mesh uses. None while it changes over.
+    bool declines_history = false;  ///< The gateway that changes has rows that this one's limits leave no room for.
 
     bool operator==(const ChangeProgress&) const = default;
     static auto fields(auto& self) {
         return std::tie(self.lists, self.serving, self.whole, self.caught_up, self.merged, self.has_copies,
-                        self.hears_controllers, self.cells, self.stranded, self.channels);
+                        self.hears_controllers, self.cells, self.stranded, self.channels, self.declines_history);
     }
 };
 

@@ -53,6 +53,8 @@ struct Offer {
     Damage damage;
     Trimmed trimmed;
     Misdated misdated;
+    std::uint64_t stored_bytes = 0;
+    Duration keeps_for{};
 
     [[nodiscard]] bool well_formed() const {
         return batches.well_formed() && stores.well_formed() && taken.well_formed() && damage.batches.well_formed() &&
@@ -60,7 +62,8 @@ struct Offer {
     }
     static auto fields(auto& self) {
         return std::tie(self.batches, self.stores, self.mark, self.receivers_mark, self.checked_mark, self.awaits_offer,
-                        self.awaits_taken, self.taken, self.damage, self.trimmed, self.misdated);
+                        self.awaits_taken, self.taken, self.damage, self.trimmed, self.misdated, self.stored_bytes,
+                        self.keeps_for);
     }
 };
 

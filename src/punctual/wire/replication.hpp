@@ -57,7 +57,10 @@ struct Pong {
     UtcTime utc;  ///< The sender's own time of day, uncorrected.
     DiskHealth disk = DiskHealth::good;
     std::vector<HeardController> controllers;
-    static auto fields(auto& self) { return std::tie(self.ping_sent_at, self.utc, self.disk, self.controllers); }
+    bool crowded = false;  ///< Its disk is so full that it trims for room, or soon will.
+    static auto fields(auto& self) {
+        return std::tie(self.ping_sent_at, self.utc, self.disk, self.controllers, self.crowded);
+    }
 };
 
 /// Asks for one Page with the newest of these batches.
