@@ -97,10 +97,9 @@ public:
     };
 
     /// Starts them all, and runs until they have found each other.
-    explicit Cluster(
-        std::size_t gateways, GatewayConfig config = {},
-        Peer client = {
-            .name = "controller", .may_read = true, .may_command = true, .needs_no_quorum = true, .may_change = true});
+    explicit Cluster(std::size_t gateways, GatewayConfig config = {},
+                     Peer client = {
+                         .name = "controller", .may_read = true, .may_command = true, .needs_no_quorum = true});
 
     void run_for(Duration span);
     /// Runs while each running gateway hears a reading of `flow` every `period`.

@@ -125,11 +125,7 @@ FlowSpec ControllerClient::spec(std::string_view name) const {
     NameIndex names;
     for (const FlowEntry& entry : flows) names.add(entry.name);
     if (const auto found = names.find(name)) return flows[*found].spec;
-    const std::vector<std::string>& only = parts_->identity.only;
-    throw BadInput(
-        fmt::format("the plant has no flow {}{}{}", shown(name),
-                    only.empty() ? "" : fmt::format(" for a client that is limited to {}", fmt::join(only, ", ")),
-                    advice(name, names.names())));
+    throw BadInput(fmt::format("the plant has no flow {}{}", shown(name), advice(name, names.names())));
 }
 
 std::string ControllerClient::obstacle(const FlowSpec& wanted) const { return parts_->controller.obstacle(wanted); }

@@ -25,14 +25,12 @@ constexpr Duration claim_memory = 2s;
 }  // namespace
 
 Clients::Client& Clients::add(Instant now, LinkId link, const Peer& peer, double clock_ppm) {
-    return clients_.emplace_back(
-        Client{.link = link,
-               .peer = peer,
-               .clock = PeerClock(clock_ppm),
-               .heard_at = now,
-               .close_at = now + hello_time,
-               .behind = now < expected_until_,
-               .scope = peer.only.empty() ? nullptr : std::make_shared<ClientScope>(peer.only)});
+    return clients_.emplace_back(Client{.link = link,
+                                        .peer = peer,
+                                        .clock = PeerClock(clock_ppm),
+                                        .heard_at = now,
+                                        .close_at = now + hello_time,
+                                        .behind = now < expected_until_});
 }
 
 bool Clients::place(Instant now, Client& client, const wire::Hello& hello) {
@@ -123,16 +121,9 @@ void Clients::hold(Instant now) {
     if (held_.proofs.size() + held_.routes.size() >= most_held) deliver(now, {});
 }
 
-void Clients::tell(const Client& client, const wire::DirectoryUpdate& lists) const {
-    if (!client.scope) return outlet_.send(client.link, lists);
-    wire::DirectoryUpdate part = lists;
-    client.scope->follow(part.directory);
-    outlet_.send(client.link, part);
-}
-
 void Clients::tell_all(const wire::DirectoryUpdate& lists) const {
     for (const Client& client : clients_) {
-        if (client.hello) tell(client, lists);
+        if (client.hello) outlet_.send(client.link, lists);
     }
 }
 
@@ -145,7 +136,6 @@ void Clients::catch_up(Instant now, Client& client) {
 
 void Clients::send(const Client& client, const wire::Evidence& evidence) {
     converted_ = evidence;
-    if (client.scope) client.scope->confine(converted_);
     for (Arrival& arrival : converted_.arrivals) {
         const Instant latest = client.clock.latest_there(arrival.sent_after + arrival.uncertainty).value();
         arrival.sent_after = client.clock.earliest_there(arrival.sent_after);

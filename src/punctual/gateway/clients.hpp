@@ -3,7 +3,6 @@
 #include <memory>
 #include <vector>
 
-#include "punctual/gateway/client_scope.hpp"
 #include "punctual/gateway/history_search.hpp"
 #include "punctual/gateway/outlet.hpp"
 #include "punctual/wire/replication.hpp"
@@ -24,11 +23,10 @@ public:
         std::shared_ptr<HistorySearch> history;
         Instant heard_at;
         Instant claimed_at = Instant::min();
-        Instant close_at;                    ///< Never, while it has a place.
-        std::string refusal;                 ///< Why it is turned away.
-        bool saving = false;                 ///< By its last word, it sends this gateway each of its checkpoints.
-        bool behind = false;                 ///< It has yet to get what came while its link was down.
-        std::shared_ptr<ClientScope> scope;  ///< If its certificate is limited.
+        Instant close_at;     ///< Never, while it has a place.
+        std::string refusal;  ///< Why it is turned away.
+        bool saving = false;  ///< By its last word, it sends this gateway each of its checkpoints.
+        bool behind = false;  ///< It has yet to get what came while its link was down.
 
         /// A client that has stopped is sent nothing but pulses: all else would be stale when it went on.
         [[nodiscard]] bool listens(Instant now) const { return hello && now - heard_at <= 1s && clock.fresh(now); }
@@ -56,8 +54,6 @@ public:
     /// The last few controllers whose links closed while they were talking and saving, and that have not come back.
     [[nodiscard]] std::vector<std::uint64_t> stopped() const;
 
-    /// Sends a client as much of the lists as it may see.
-    void tell(const Client& client, const wire::DirectoryUpdate& lists) const;
     void tell_all(const wire::DirectoryUpdate& lists) const;
 
     /// For a moment, keeps what it delivers for clients that have yet to dial again.

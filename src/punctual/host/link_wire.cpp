@@ -33,8 +33,6 @@ Peer peer_of(const net::Identity& identity) {
     const bool commands = identity.may_command();
     Peer peer{
         .name = identity.name, .may_read = commands || identity.rights == net::Rights::reader, .may_command = commands};
-    peer.may_change = identity.rights == net::Rights::commander;
-    peer.only = identity.only;
     peer.administrator = identity.rights == net::Rights::authority;
     if (identity.rights == net::Rights::gateway) peer.gateway = identity.address;
     return peer;

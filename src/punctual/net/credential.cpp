@@ -15,8 +15,8 @@
 namespace punctual::net {
 namespace {
 
-constexpr std::array<std::string_view, 7> rights_names{"authority", "gateway",   "air",       "device-host",
-                                                       "reader",    "commander", "controller"};
+constexpr std::array<std::string_view, 6> rights_names{"authority",   "gateway", "air",
+                                                       "device-host", "reader",  "commander"};
 
 void add_name_field(X509_NAME* subject, int field, std::string_view text) {
     require_openssl(
@@ -31,15 +31,6 @@ std::string name_field(const X509_NAME* subject, int field) {
     return text.data();
 }
 
-std::vector<std::string> name_fields(const X509_NAME* subject, int field) {
-    std::vector<std::string> texts;
-    for (int place = -1; (place = X509_NAME_get_index_by_NID(subject, field, place)) >= 0;) {
-        const ASN1_STRING* text = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, place));
-        texts.emplace_back(reinterpret_cast<const char*>(ASN1_STRING_get0_data(text)), ASN1_STRING_length(text));
-    }
-    return texts;
-}
-
 void add_extension(X509* certificate, int extension, const char* value) {
     const std::unique_ptr<X509_EXTENSION, Release<X509_EXTENSION_free>> made(
         X509V3_EXT_conf_nid(nullptr, nullptr, extension, value));
@@ -52,8 +43,7 @@ Identity identity_in(const X509_NAME* subject) {
     const std::string returns = name_field(subject, NID_generationQualifier);
     return {name_field(subject, NID_commonName), static_cast<Rights>(rights - rights_names.begin()),
             static_cast<Address>(std::stoul(name_field(subject, NID_serialNumber))),
-            returns.empty() ? 0 : static_cast<std::uint32_t>(std::stoul(returns)),
-            name_fields(subject, NID_description)};
+            returns.empty() ? 0 : static_cast<std::uint32_t>(std::stoul(returns))};
 }
 
 PrivateKey make_key() {
@@ -74,7 +64,6 @@ Certificate certify(const Identity& identity, EVP_PKEY* key, UtcTime expires, co
     add_name_field(subject, NID_organizationalUnitName, name(identity.rights));
     add_name_field(subject, NID_serialNumber, std::to_string(number(identity.address)));
     if (identity.returns > 0) add_name_field(subject, NID_generationQualifier, std::to_string(identity.returns));
-    for (const std::string& each : identity.only) add_name_field(subject, NID_description, each);
     const bool signs = issuer == nullptr || identity.is_same_holder(identity_of(issuer->chain.front().get()));
     add_extension(certificate, NID_basic_constraints, signs ? "critical,CA:TRUE" : "critical,CA:FALSE");
     add_extension(certificate, NID_key_usage, signs ? "critical,keyCertSign" : "critical,digitalSignature");

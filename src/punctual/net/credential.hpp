@@ -13,24 +13,23 @@ struct x509_st;
 
 namespace punctual::net {
 
-/// What a certificate lets its holder be. A `controller` is a `reader` that may command valves too, and a `commander`
-/// may also change the plant.
-enum class Rights : std::uint8_t { authority, gateway, air, device_host, reader, commander, controller };
+/// What a certificate lets its holder be. A `commander` is a `reader` that may also command valves and change the
+/// plant.
+enum class Rights : std::uint8_t { authority, gateway, air, device_host, reader, commander };
 
 std::string_view name(Rights rights);
 
-/// A certificate's subject: the name is its CN, the rights are its OU, the address is its serialNumber, the returns are
-/// its generationQualifier, unless there are none, and each name in `only` is a description.
+/// A certificate's subject: the name is its CN, the rights are its OU, the address is its serialNumber, and the returns
+/// are its generationQualifier, unless there are none.
 struct Identity {
     std::string name;
     Rights rights = Rights::reader;
-    Address address{};              ///< Of a gateway.
-    std::uint32_t returns = 0;      ///< How often a gateway has been put back on the lists; an authority's generation.
-    std::vector<std::string> only;  ///< The loops and flows that a client is limited to. Empty for no limit.
+    Address address{};          ///< Of a gateway.
+    std::uint32_t returns = 0;  ///< How often a gateway has been put back on the lists; an authority's generation.
 
-    [[nodiscard]] bool may_command() const { return rights == Rights::commander || rights == Rights::controller; }
+    [[nodiscard]] bool may_command() const { return rights == Rights::commander; }
     [[nodiscard]] bool is_same_holder(const Identity& other) const {
-        return name == other.name && rights == other.rights && only == other.only;
+        return name == other.name && rights == other.rights;
     }
     bool operator==(const Identity&) const = default;
 };

@@ -29,13 +29,11 @@ struct Peer {
     std::optional<Address> gateway;  ///< Absent for a client.
     std::string name;
     bool may_read = false;       ///< A client's right to readings, status and history.
-    bool may_command = false;    ///< A client's right to command valves, and to keep checkpoints and history.
+    bool may_command = false;    ///< A client's right to command valves, change the lists, and write history.
     bool administrator = false;  ///< It holds the plant's authority, and speaks wire/administration.hpp.
     /// It is served without a quorum's word that it has not been revoked. No certificate gives this: it lets a test
     /// bench ask a gateway that is alone.
     bool needs_no_quorum = false;
-    bool may_change = false;        ///< A client's right to change the plant's lists.
-    std::vector<std::string> only;  ///< The loops and flows that a client's rights are limited to. Empty for no limit.
 };
 
 /// No call is answered before it returns. Calls on a link that is down do nothing.
