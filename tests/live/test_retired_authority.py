@@ -1,6 +1,7 @@
 """A retired authority stays retired, and `renew` says no more than the gateways have done."""
 import os
 import re
+from datetime import UTC, datetime
 from pathlib import Path
 from unittest import mock
 
@@ -12,6 +13,10 @@ BRIEFLY = "--watch", "1"
 
 
 class RetiredAuthority(SpreadTest):
+    def confirmed_commands(self) -> list[datetime]:
+        return [datetime.fromisoformat(row["time"]) for row in self.attempt("history", "PV-1.OUT", "--from", "5m")
+                if "confirmed" in row.values()]
+
     def test_force_goes_on_without_a_gateway_which_learns_of_it_when_it_is_back(self) -> None:
         self.spread()
         old = self.copy("clients/operator")
@@ -89,6 +94,17 @@ class RetiredAuthority(SpreadTest):
         for what in ["authority"], ["authority", "--stolen"], ["certificates"]:
             self.assertIn("set the date", self.punctual("renew", *what, *BRIEFLY, status=2))
         self.assertEqual({file: file.read_bytes() for file in before}, before)
+
+    def test_a_connected_holder_of_a_stolen_authority_moves_nothing_after_the_success_and_learns_why(self) -> None:
+        self.run_plant()
+        with mock.patch.dict(os.environ, PUNCTUAL_ACCESS=str(self.copy("clients/operator"))):
+            thief = self.start_controller()
+        eventually(self.confirmed_commands)
+        self.punctual(*AUTHORITY, "--stolen")
+        success = datetime.now(UTC)
+        assert thief.stdout
+        self.assertIn("retired authority", next(line for line in thief.stdout if "turn this controller away" in line))
+        self.assertLess(max(eventually(self.confirmed_commands)), success)
 
     def test_a_revoked_client_that_keeps_calling_holds_nothing_up(self) -> None:
         self.run_plant()

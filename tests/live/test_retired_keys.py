@@ -26,7 +26,7 @@ class RetiredKeys(SpreadTest):
         self.run_plant()
         self.assertEqual(self.device_files(), renewed)
 
-    def test_gateways_keep_their_keys_under_a_backups_folders_and_they_mend_the_devices_files(self) -> None:
+    def test_gateways_keep_their_keys_under_a_backups_folders_and_apply_mends_the_devices_files(self) -> None:
         self.spread()
         self.punctual("renew", "hop-key")
         self.back_up()
@@ -40,7 +40,7 @@ class RetiredKeys(SpreadTest):
             self.start_gateway(name)
         eventually(self.readings)
         self.assertIn("have retired keys", self.complaint())
-        self.punctual("provision", self.plant, "--addresses=addresses.toml", "--state=state")
+        self.punctual("apply", self.plant)
         self.assertEqual(self.device_files(), renewed)
 
     def test_a_renewal_from_a_backup_gives_devices_the_lists_in_force(self) -> None:

@@ -7,6 +7,7 @@
 #include "punctual/core/membership.hpp"
 #include "punctual/host/setup_file.hpp"
 #include "punctual/live/provisioning/consult.hpp"
+#include "punctual/live/provisioning/device_files.hpp"
 #include "punctual/live/provisioning/plant_numbers.hpp"
 #include "punctual/live/provisioning/provision.hpp"
 #include "punctual/live/provisioning/sites.hpp"
@@ -95,7 +96,8 @@ Change::Change(net::Loop& loop, live::StateFolder state, net::Credential command
     // Without a majority, clients may never be told of it.
     if (!recalls_leaver && lists.has_majority(lists.members(running_))) trial_.await_version(running_.version);
     const Directory written = load_numbering(state_.root / live::numbering_file).directory;
-    files_outdated_ = written.version != known_.directory.version || !same_lists(written, known_.directory);
+    files_outdated_ = live::devices_lack_keys(state_, known_.directory) ||
+                      written.version != known_.directory.version || !same_lists(written, known_.directory);
     Mistakes impossible = impossible_changes(running_, loaded_.directory);
     // `provision` may have changed them in the folders alone. Those must not reach the running plant in one leap.
     if (const std::set<std::string> in_force = gateway_names(running_);

@@ -33,6 +33,13 @@ ControllerConfig config_for(const Access& access, const ControllerOptions& optio
             .clock = options.clock->fresh()};
 }
 
+std::string handshake_refusal(const host::LinkWire& wire) {
+    if (wire.understands_some()) return {};
+    const std::vector<std::string> failures = wire.failures();
+    const auto found = std::ranges::find_if(failures, net::blames_a_certificate);
+    return found != failures.end() ? *found : "";
+}
+
 }  // namespace
 
 struct ControllerClient::Parts final : ControlListener {
@@ -45,6 +52,7 @@ struct ControllerClient::Parts final : ControlListener {
           dialer(loop, access, wire),
           controller(options.clock->now(), config_for(access, options), options.directory, wire,
                      host::or_ignored(options.drops)),
+          handshakes(loop, 250ms, [this] { controller.set_handshake_refusal(handshake_refusal(wire)); }),
           time_of_day(loop, 1s, [this] {
               waker.enter([this](Instant now) { controller.set_time_of_day(now, net::utc_now()); });
           }) {
@@ -80,6 +88,7 @@ struct ControllerClient::Parts final : ControlListener {
     host::LinkWire wire;
     GatewayDialer dialer;
     Controller controller;
+    net::Ticker handshakes;
     net::Ticker time_of_day;
 };
 

@@ -119,6 +119,11 @@ void DeviceClient::set_flows(std::vector<FlowEntry> flows) {
 }
 
 void DeviceClient::set_setup(const DeviceSetup& newer) {
+    if (!setup().is_same_transmitter(newer)) {
+        throw std::invalid_argument(
+            fmt::format("that setup of {} is for a new transmitter, with another key: restart the device with it",
+                        newer.device.name));
+    }
     parts_->setup.instruments = newer.instruments;
     set_flows(newer.flows);
 }

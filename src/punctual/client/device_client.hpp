@@ -43,7 +43,8 @@ public:
     /// Takes the flows of a newer setup, and closes those that were removed or whose number names another flow now.
     /// Call `open` to put a new or changed flow in force.
     void set_flows(std::vector<FlowEntry> flows);
-    /// As `set_flows`, and also takes their values, watchdog times and fail-safe values.
+    /// As `set_flows`, and also takes their values, watchdog times and fail-safe values. Throws
+    /// std::invalid_argument if the device has been replaced, or removed and put back: that takes a new client.
     void set_setup(const DeviceSetup& newer);
     void open(FlowId flow);
     void close(FlowId flow);

@@ -66,6 +66,8 @@ bool Controller::ask_links(Address gateway, const wire::LinksWanted& wanted, wir
 
 std::string Controller::refusal() const { return logic_->around.refusal(); }
 
+void Controller::set_handshake_refusal(std::string why) { logic_->around.handshake_refusal = std::move(why); }
+
 void Controller::missed(const Reading& reading) {
     auto* flow = dynamic_cast<control::ReadingFlow*>(logic_->flows.find(reading.flow));
     if (flow == nullptr) return;

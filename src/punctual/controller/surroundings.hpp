@@ -95,13 +95,14 @@ struct Surroundings {
     std::size_t commands_in_flight = 0;
     /// Set as the controller winds up: it takes no valve any more, and awaits no receipt beyond this.
     Instant last_receipt = never;
+    std::string handshake_refusal{};  ///< See `Controller::set_handshake_refusal`.
 
     /// Only the keeper writes to the history, but this controller may be about to become it.
     void note(wire::HistoryRow row) { keeper ? notes.add(std::move(row)) : notes.set_aside(std::move(row)); }
     /// Why the gateways turn this controller away, if they do.
     [[nodiscard]] std::string refusal() const {
         const std::optional<Address> gateway = gateways.refuser(now);
-        return gateway ? roster.name(*gateway) + " says that " + gateways.refusal(now, *gateway) : "";
+        return gateway ? roster.name(*gateway) + " says that " + gateways.refusal(now, *gateway) : handshake_refusal;
     }
     /// So many links have closed that the gateways may tell a successor that this controller has stopped.
     [[nodiscard]] bool may_seem_stopped() const {

@@ -81,6 +81,10 @@ bool is_whole(const Credential& credential);
 
 CertificateFacts facts_of(const Credential& credential);
 CertificateFacts facts_of(const x509_st* certificate);
+/// Whether the reason for which a call or a link failed is about a certificate, at either end.
+inline bool blames_a_certificate(std::string_view failure) {
+    return failure.find("certificate") != std::string_view::npos;
+}
 /// Such as 2029-01-05.
 std::string date_of(UtcTime time);
 

@@ -41,7 +41,7 @@ std::set<std::string> refusals_by(const live::StateFolder& state, const std::set
     loop.run_until([&] { return std::ranges::all_of(calls, &Call::has_ended); }, patience);
     std::set<std::string> reasons;
     for (const Call& call : calls) {
-        if (call.failure && call.failure->find("certificate") != std::string::npos) reasons.insert(*call.failure);
+        if (call.failure && net::blames_a_certificate(*call.failure)) reasons.insert(*call.failure);
     }
     return reasons;
 }
