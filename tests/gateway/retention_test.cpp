@@ -164,5 +164,18 @@ TEST(Retention, DisksThatRunOutOfRoomHaveTheirRowsCopiedToOthersFirst) {
     EXPECT_EQ(cluster.under_replicated(), 0);
 }
 
+TEST(Retention, WhatOnlyARemovedGatewayDroppedLeavesNoWarning) {
+    Cluster cluster(3);
+    cluster.run_with_readings(15s, 3ms);
+    crowd_disks(cluster, {2});
+    cluster.run_for(3s);
+    cluster.remove(2);
+    for (const std::size_t gateway : {0, 1})
+        cluster.act(gateway, [&](WiredSide& logic, Instant now) { logic.follow(now, cluster.directory); });
+    cluster.run_for(10s);
+    ASSERT_EQ(cluster[0].side->directory().devices.size(), cluster.directory.devices.size());
+    EXPECT_EQ(warning(cluster, 0), "");
+}
+
 }  // namespace
 }  // namespace punctual::testing

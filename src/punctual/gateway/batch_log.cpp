@@ -60,6 +60,7 @@ BatchLog::BatchLog(Store& store, const Retention& retention, GatewayCounters& co
       expiry_(retention, contents.notes, trim_.notes),
       misdating_(contents.notes, next_notes_) {
     found = std::move(contents.notes);
+    witness_at_start_ = std::move(contents.witness);
     note_syncs_ = find_note<std::uint64_t>(found, note_syncs_note).value_or(0);
     flawed_ = Expiry::is_damaged(found) || is_damaged_note(found, damage_note);
     if (is_damaged_note(found, damage_note)) set_note(damage_note, {});
@@ -225,6 +226,7 @@ void BatchLog::start_write(Instant now, StoreWrite write) {
     for (const auto& [name, note] : writing_trim_.notes) write.notes[name] = note;
     write.trim_from = writing_trim_.trim_from;
     write.trim_to = writing_trim_.trim_to;
+    write.witness = std::exchange(next_witness_, {});
     write.reserve = std::min(reserve_, most_bytes_ - std::min(most_bytes_, index_.bytes()));
     store_.write(std::move(write));
 }

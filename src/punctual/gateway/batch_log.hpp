@@ -55,6 +55,9 @@ public:
     void set_note(const std::string& name, Buffer note);
     /// The same for a note that confirms nothing, and so is no `progress`.
     void set_passing_note(const std::string& name, Buffer note);
+    /// See `StoreWrite`. It goes with the next write, but causes none.
+    void set_witness(Buffer witness) { next_witness_ = std::move(witness); }
+    [[nodiscard]] const Buffer& witness_at_start() const { return witness_at_start_; }
     /// Whether the last `set_note` of this name is known to be synced.
     [[nodiscard]] bool has_saved(const std::string& name) const;
     /// Starts a write if one is needed and none is under way. Call it at the end of each event.
@@ -171,6 +174,8 @@ private:
     bool closed_ = false;
     Entry next_;
     Notes next_notes_;
+    Buffer witness_at_start_;
+    Buffer next_witness_;
     std::uint64_t note_syncs_ = 0;
     Misdating misdating_;
     /// Each becomes a segment of its own, so that it is trimmed by its own date. They take turns with live batches.

@@ -31,6 +31,9 @@ struct StoreWrite {
     LogPosition trim_to = 0;
     /// The room that the store should hold for later entries, so that no other program can take it.
     std::uint64_t reserve = 0;
+    /// Unless empty, a few bytes to keep outside the store, where putting an older store back leaves them. They are not
+    /// synced, and a store may ignore them.
+    std::vector<std::uint8_t> witness;
 };
 
 struct StoreRead {
@@ -44,6 +47,7 @@ struct StoreRead {
 struct StoreContents {
     LogPosition end = 0;  ///< Where the next entry goes.
     Notes notes;
+    std::vector<std::uint8_t> witness;  ///< That of some earlier write, or anything after a power cut.
 };
 
 /// One write and one read may be under way at a time. Neither is answered before the call returns.

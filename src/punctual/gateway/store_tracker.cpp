@@ -60,6 +60,9 @@ StoreTracker::StoreTracker(Instant now, const GatewayConfig& config, const Direc
       gone_dates_(now, notes, log_, clock_) {
     set_directory(directory);
     open(config, directory, notes);
+    // A blank store and a copied folder have given up their past already.
+    const auto left = from_note<wire::StoreMark>(log_.witness_at_start());
+    if (left && left->address == address_ && !table_before_id_) check(*left);
     review();
 }
 
@@ -146,6 +149,7 @@ void StoreTracker::tick(Instant now) {
         start_saved_ = has_news_ = true;
         table_before_id_.reset();
     }
+    if (const auto own = mark()) log_.set_witness(to_note(*own));
     review();
 }
 
@@ -321,7 +325,10 @@ void StoreTracker::inherit_trims() {
     const bool one_has_left = std::ranges::any_of(
         kept_.table.stores, [&](const StoreRecord& store) { return is_open(store) && !is_listed(store.address); });
     if (!has_lost_rows && !one_has_left) return;
-    for (const auto& [peer, heard] : heard_) log_.inherit(heard.trimmed, one_has_left ? all_time : kept_.doubt.span);
+    for (const auto& [peer, heard] : heard_) {
+        // What the leaver itself had trimmed, it did not take away.
+        if (has_lost_rows || is_listed(peer)) log_.inherit(heard.trimmed, one_has_left ? all_time : kept_.doubt.span);
+    }
 }
 
 void StoreTracker::make_second_copies() {

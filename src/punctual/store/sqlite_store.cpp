@@ -1,9 +1,14 @@
 #include "punctual/store/sqlite_store.hpp"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <asio/post.hpp>
 #include <asio/thread_pool.hpp>
 #include <atomic>
+#include <fstream>
 #include <mutex>
+#include <sstream>
 #include <thread>
 
 #include "punctual/store/sqlite_disk.hpp"
@@ -24,6 +29,7 @@ struct SqliteStore::Parts {
         write.notes.insert(owed.begin(), owed.end());
         std::optional<std::string> error = writer.write(write);
         if (!error) owed.clear();
+        if (!error && !write.witness.empty()) keep_witness(write.witness);
         if (writer.spoilt()) {
             const std::scoped_lock lock(reader_mutex);
             try {
@@ -42,6 +48,13 @@ struct SqliteStore::Parts {
         return error;
     }
 
+    /// In place, which works on a full disk. If it fails, the peers are witnesses all the same.
+    void keep_witness(ByteView witness) const {
+        const net::Descriptor file(open(witness_file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+        if (::write(file.number(), witness.data(), witness.size()) > 0)
+            std::ignore = ftruncate(file.number(), std::ssize(witness));
+    }
+
     std::vector<StoreEntry> read(const StoreRead& read) {
         const std::scoped_lock lock(reader_mutex);
         try {
@@ -53,6 +66,7 @@ struct SqliteStore::Parts {
     }
 
     std::filesystem::path folder;
+    std::filesystem::path witness_file;
     std::function<void(Answer)> post;
     DiskWriter writer;
     Notes owed;
@@ -70,12 +84,21 @@ struct SqliteStore::Parts {
     asio::thread_pool reading{1};
 };
 
-SqliteStore::SqliteStore(const std::filesystem::path& folder, std::function<void(Answer)> post, const Opening& opening)
-    : parts_(std::make_unique<Parts>(folder, std::move(post), opening)) {}
+SqliteStore::SqliteStore(const std::filesystem::path& folder, std::function<void(Answer)> post, const Opening& opening,
+                         const std::filesystem::path& witness_file)
+    : parts_(std::make_unique<Parts>(folder, std::move(post), opening)) {
+    parts_->witness_file = witness_file;
+}
 
 SqliteStore::~SqliteStore() = default;
 
-StoreContents SqliteStore::contents() { return parts_->writer.contents(); }
+StoreContents SqliteStore::contents() {
+    StoreContents contents = parts_->writer.contents();
+    std::ostringstream text;
+    text << std::ifstream(parts_->witness_file, std::ios::binary).rdbuf();
+    contents.witness.assign(text.view().begin(), text.view().end());
+    return contents;
+}
 
 std::vector<StoreEntry> SqliteStore::read_now(const StoreRead& read) { return parts_->read(read); }
 

@@ -21,8 +21,10 @@ public:
     /// Sees the store before all else, and may throw. Returns notes that are to go with the first write that succeeds.
     using Opening = std::function<Notes(DiskWriter&)>;
 
-    /// `post` is called on the store's own threads, until the destructor returns.
-    SqliteStore(const std::filesystem::path& folder, std::function<void(Answer)> post, const Opening& opening = {});
+    /// `post` is called on the store's own threads, until the destructor returns. The witness of each write goes to
+    /// `witness_file`, if one is given.
+    SqliteStore(const std::filesystem::path& folder, std::function<void(Answer)> post, const Opening& opening = {},
+                const std::filesystem::path& witness_file = {});
     ~SqliteStore() override;
 
     StoreContents contents() override;

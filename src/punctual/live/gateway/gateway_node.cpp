@@ -19,6 +19,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+/// How far the store had come, so that one which is put back from a backup is found out.
+constexpr std::string_view store_mark_file = "store.mark";
 constexpr std::string_view place_file = "place";
 /// More than the place of a gateway with thousands of devices takes.
 constexpr std::size_t place_bytes = 1 << 20;
@@ -65,7 +67,7 @@ GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const
       peers_(loop, access, wire_, name_),
       store_(Succession::patiently([&] {
           return SqliteStore(settings.disk.value_or(folder_ / disk_folder), std::bind_front(&GatewayNode::post, this),
-                             opening);
+                             opening, folder_ / store_mark_file);
       })),
       radios_(waker_, std::move(air), setup.gateway.address, setup.radios, setup.hardware),
       boot_file_(Succession::patiently(
