@@ -51,6 +51,18 @@ TEST_F(Provisioning, GivesADeviceNoKeyOfAnotherOrOfThePlant) {
     EXPECT_EQ(setup_of("PV-1003").flows.size(), 1);
 }
 
+TEST_F(Provisioning, ALaterClientsCertificateEndsWithTheOthers) {
+    const net::Credential aged = net::issue({net::read_file(state.authority())}, {"air", net::Rights::air}, 24h);
+    net::write_private_file(state.air() / client::credential_file, aged.pem);
+    const client::Access later = client::read_access(add_client(state, "dcs", net::Rights::commander));
+    EXPECT_LT(net::facts_of(later.credential).expires, net::facts_of(aged).expires + 1min);
+}
+
+TEST_F(Provisioning, AdvisesAReaderOfAnOptionThatExists) {
+    EXPECT_THAT([] { client::require_change_right({"historian"}); },
+                ThrowsMessage<BadInput>(HasSubstr("NAME --command`")));
+}
+
 TEST_F(Provisioning, KeepsKeysAndNumbersWhenRowsGo) {
     const client::DeviceSetup before = setup_of("PV-1004");
     const std::string credential = net::read_file(state.client(operator_client) / client::credential_file);

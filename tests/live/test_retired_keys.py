@@ -1,6 +1,9 @@
 """Nothing that is done from a backup, or with folders that were left behind, undoes a renewal or a revocation."""
+import shutil
+from collections.abc import Callable
 from pathlib import Path
 
+from known_issue import equal_to, expect_known_issue
 from live_plant import FLOWS, GATEWAYS, eventually
 from spread_plant import SpreadTest
 
@@ -42,6 +45,37 @@ class RetiredKeys(SpreadTest):
         self.assertIn("have retired keys", self.complaint())
         self.punctual("apply", self.plant)
         self.assertEqual(self.device_files(), renewed)
+
+    def restore_gateways_after(self, change: Callable[[], object]) -> None:
+        self.stop_gateways(*GATEWAYS)
+        backups = shutil.copytree(self.machine("gateways"), self.scratch / "gateways")
+        for name in GATEWAYS:
+            self.start_gateway(name)
+        eventually(self.readings)
+        change()
+        self.stop_gateways(*GATEWAYS)
+        shutil.rmtree(self.machine("gateways"))
+        shutil.copytree(backups, self.machine("gateways"))
+        for name in GATEWAYS:
+            self.start_gateway(name)
+        eventually(self.readings)
+
+    def test_gateways_that_are_all_restored_get_revocations_and_keys_back_from_the_state_folder(self) -> None:
+        self.spread()
+        client = self.punctual("credential", "dcs", "--command").strip()
+        self.restore_gateways_after(lambda: (self.punctual("credential", "dcs", "--revoke"),
+                                             self.punctual("renew", "hop-key")))
+        self.punctual("renew")
+        self.assertIn("has been revoked", self.punctual("send", "--access", client, "PV-1.OUT", "1", status=3))
+        keys = self.machine("gateways/GW-1/renewed.keys")
+        eventually(lambda: keys.exists() and keys.read_bytes() == (self.state / "renewed.keys").read_bytes())
+
+    def test_known_issue_gateways_that_are_all_restored_serve_a_revoked_client_until_then(self) -> None:
+        self.spread()
+        client = self.punctual("credential", "historian").strip()
+        self.restore_gateways_after(lambda: self.punctual("credential", "historian", "--revoke"))
+        is_served = any(self.readings("--access", client) for _ in range(10))
+        expect_known_issue(is_served, right=equal_to(False), at_worst=equal_to(True))
 
     def test_a_renewal_from_a_backup_gives_devices_the_lists_in_force(self) -> None:
         self.spread()

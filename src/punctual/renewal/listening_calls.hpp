@@ -8,8 +8,7 @@
 // Single calls with a state folder's authority, on which it only listens.
 namespace punctual::renewal {
 
-/// Why calls to those gateways fail, where a certificate is the cause. A caller that sends does not learn that,
-/// because its link is reset before it has read the reason.
+/// Why calls to those gateways fail, where a certificate is the cause.
 std::set<std::string> refusals_by(const live::StateFolder& state, const std::set<std::string>& gateways);
 
 /// The certificates of the air and of the devices' hosts that it serves. None if it does not answer.

@@ -6,6 +6,8 @@
 
 #include "punctual/core/overloaded.hpp"
 #include "punctual/gateway/directory_keeper.hpp"
+#include "punctual/live/provisioning/key_files.hpp"
+#include "punctual/live/provisioning/revoked_list.hpp"
 
 namespace punctual::live {
 namespace {
@@ -25,7 +27,9 @@ client::Access access_with_authority(const StateFolder& state) {
 }
 
 Administrator::Administrator(net::Loop& loop, const StateFolder& state, const client::Addresses& other)
-    : waker_(loop, host::machine_clock(), {[] { return never; }, [](Instant /*now*/) {}}),
+    : revoked_(revoked_clients(state)),
+      keys_(readable_keys(state.root, read_founding_key(state)).value_or(PlantKeys{})),
+      waker_(loop, host::machine_clock(), {[] { return never; }, [](Instant /*now*/) {}}),
       wire_(waker_),
       dialer_(loop, access_with_authority(state), wire_) {
     wire_.serve(*this);
@@ -132,6 +136,16 @@ void Administrator::send_request(LinkId link) {
     wire_.send(link, own != own_requests_.end() ? own->second : request_);
 }
 
+bool Administrator::remind(LinkId link, const wire::Lists& lists) {
+    if (std::ranges::includes(lists.revoked, revoked_) && lists.keys >= keys_) return false;
+    Buffer message;
+    wire_.send(link,
+               encode_message<wire::FromAdministrator>(message, wire::Revoked{{revoked_.begin(), revoked_.end()}}));
+    wire_.send(link, encode_message<wire::FromAdministrator>(message, wire::Renewal{keys_}));
+    wire_.send(link, encode_message<wire::FromAdministrator>(message, wire::ListsRequest{}));
+    return true;
+}
+
 void Administrator::on_link_message(Instant /*now*/, LinkId link, ByteView message) {
     auto decoded = decode_message<wire::ToAdministrator>(message);
     Link& from = links_.at(link);
@@ -143,6 +157,7 @@ void Administrator::on_link_message(Instant /*now*/, LinkId link, ByteView messa
     }
     std::visit(Overloaded{
                    [&](wire::Lists& lists) {
+                       if (!std::exchange(from.was_reminded, true) && remind(link, lists)) return;
                        from.has_read = true;
                        lists_.add(from.gateway, std::move(lists));
                    },

@@ -24,7 +24,8 @@ public:
     /// Dials the gateways where the state folder has them, and at the `other` addresses too.
     Administrator(net::Loop& loop, const StateFolder& state, const client::Addresses& other = {});
 
-    /// `known` names the gateways until one has answered.
+    /// `known` names the gateways until one has answered. A gateway that lacks some of the state folder's revoked names
+    /// or keys is given them first: if all have been restored from backups, nobody else has those.
     GatewayLists read(const Directory& known);
     Confirmations revoke(const std::set<std::string>& names, const Voters& members);
     /// Throws std::runtime_error if a gateway has put other lists in force meanwhile.
@@ -42,6 +43,7 @@ private:
     struct Link {
         std::string gateway;
         bool has_read = false;
+        bool was_reminded = false;
         wire::ListsSaved report;
     };
 
@@ -50,6 +52,8 @@ private:
     void on_link_down(Instant now, LinkId link) override;
 
     void send_request(LinkId link);
+    /// Sends what the state folder has and these lists lack, and asks for them again. Returns whether it had to.
+    bool remind(LinkId link, const wire::Lists& lists);
     /// Sends the request on every link, and on each that comes up, until `awaits` holds for none. Stragglers get only
     /// a moment once there is `enough`.
     void exchange(const wire::FromAdministrator& request, const std::function<bool(const Link&)>& awaits,
@@ -57,6 +61,8 @@ private:
     Confirmations write(const wire::FromAdministrator& request, const Voters& members,
                         const std::function<bool(const std::string&)>& has_it);
 
+    std::set<std::string> revoked_;
+    PlantKeys keys_;
     host::Waker waker_;
     host::LinkWire wire_;
     client::GatewayDialer dialer_;

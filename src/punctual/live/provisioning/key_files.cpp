@@ -46,11 +46,6 @@ std::optional<PlantKeys> versioned_keys(const Path& file, const Key& founding) {
     return newest;
 }
 
-std::optional<PlantKeys> readable_keys(const Path& folder, const Key& founding) {
-    const Path file = folder / renewed_keys_file;
-    return std::max(keys_in(file, founding), versioned_keys(file, founding));
-}
-
 }  // namespace
 
 void make_founding_key(const StateFolder& state) {
@@ -58,6 +53,11 @@ void make_founding_key(const StateFolder& state) {
 }
 
 Key read_founding_key(const StateFolder& state) { return host::read_setup<FoundingKey>(state.plant_key()).key; }
+
+std::optional<PlantKeys> readable_keys(const Path& folder, const Key& founding) {
+    const Path file = folder / renewed_keys_file;
+    return std::max(keys_in(file, founding), versioned_keys(file, founding));
+}
 
 PlantKeys read_keys(const Path& folder, const Key& founding) {
     const Path file = folder / renewed_keys_file;

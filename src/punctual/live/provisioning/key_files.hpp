@@ -14,7 +14,9 @@ inline constexpr std::string_view renewed_keys_file = "renewed.keys";
 void make_founding_key(const StateFolder& state);
 Key read_founding_key(const StateFolder& state);
 
-/// The newest in the folder. Throws std::runtime_error if all are damaged, or of a plant with another `founding` key.
+/// The newest in the folder, if it has any that are sound.
+std::optional<PlantKeys> readable_keys(const Path& folder, const Key& founding);
+/// The same. Throws std::runtime_error if all are damaged, or of a plant with another `founding` key.
 PlantKeys read_keys(const Path& folder, const Key& founding);
 /// Does nothing if the folder has these or newer ones.
 void write_keys(const Path& folder, const Key& founding, const PlantKeys& keys);

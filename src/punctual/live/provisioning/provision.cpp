@@ -92,6 +92,15 @@ void check_addresses(const Directory& directory, const client::Addresses& addres
     mistakes.throw_if_any();
 }
 
+/// A certificate that is added to a plant ends together with the others. A part checks dates only while its own
+/// holds, so one that outlasted the others would refuse them all if a renewal were forgotten.
+Duration life_of_new_certificate(const StateFolder& state) {
+    constexpr UtcTime endless{std::chrono::years{1000}};  // Those from before 0.3.0 hold until 9999.
+    const Path first = state.air() / client::credential_file;
+    const UtcTime end = fs::exists(first) ? net::facts_of(net::Credential{net::read_file(first)}).expires : endless;
+    return end < endless ? end - net::utc_now() : net::certificate_life;
+}
+
 /// Keeps the folder's credential if it is the right one.
 void write_access(const StateFolder& state, const Path& folder, const net::Identity& identity) {
     net::make_private_folder(folder);
@@ -103,7 +112,7 @@ void write_access(const StateFolder& state, const Path& folder, const net::Ident
         const net::CertificateFacts facts = net::facts_of(net::Credential{net::read_file(file)});
         if (facts.holder == identity && facts.authority >= net::oldest_authority(authority)) return;
     }
-    net::write_private_file(file, net::issue(authority, identity).pem);
+    net::write_private_file(file, net::issue(authority, identity, life_of_new_certificate(state)).pem);
 }
 
 Path folder_of(const StateFolder& state, const DeviceEntry& node) {
