@@ -7,3 +7,4 @@
 **Fix:** `FlowStatus::reachable` holds the conditions of sending itself. A write first takes charge of all its valves, and then sends to all or none at one instant. The reply waits for that.
 **Cost:** one dead valve now stops the others of its block write, whose watchdogs fire. A refused write leaves no row in history.
 **Test:** `BlockWrite.MovesNothingIfOneValveCannotBeCommanded`, `IsAnsweredOnlyOnceItsBidIsDecided`, `Bids.AValveThatCanBeCommandedGetsItsCommandAtOnce` and `test_a_write_gets_a_normal_reply_only_if_it_was_sent`. The first replaces a test that demanded the opposite.
+A later tester's `python-ready-then-not-sent` and `modbus-refused-block-moves-a-valve` had these causes too.

@@ -7,3 +7,5 @@
 **Fix:** those misses are aged only by serials from `Exposure::until`, the first that is known to follow the writer's end. That serial is saved, so later controllers go on from it.
 **Cost:** one more checkpoint for each flow after a death. Assumed misses now stay for their full window in this case too.
 **Test:** `AssumedMisses.AreNotAgedByReadingsFromBeforeTheirControllerDied`.
+
+Live, a controller was killed after 75 s of readings at 20 ms, with its sensor frozen. In 0.3.0 the successor's `budget_left` rose from 174 to 200 at the first reading. Now it stays at 174.

@@ -266,5 +266,18 @@ TEST_F(UserMap, AFloatRegisterReachesTheLimitsOfADouble) {
     EXPECT_THAT(plant.commands, ElementsAre("0.7", "1.1"));
 }
 
+TEST_F(UserMap, AValveIsStaleOnceItsWatchdogMayHaveFiredThoughWritesGoOn) {
+    serve("flow,shows,address,type\nCV,,40001,uint16\nCV,quality,30001\n");
+    const PayloadFormat format = format_of(plant.listed, control_valve);
+    const Instant confirmed = plant.time;
+    ASSERT_EQ(write(0, {80}), Refusal::none);
+    plant.confirm({CommandId{1}, control_valve, format.pack({80}), CommandOutcome::confirmed, {}, confirmed});
+    for (; plant.time < confirmed + 2 * format.watchdog(); plant.time += 100ms) {
+        ASSERT_EQ(write(0, {80}), Refusal::none);
+        EXPECT_THAT(read(Table::input, 0, 1),
+                    ElementsAre(number(plant.time > confirmed + format.watchdog() ? Quality::stale : Quality::good)));
+    }
+}
+
 }  // namespace
 }  // namespace punctual::bridge

@@ -63,6 +63,9 @@ public:
         for (ControlListener* listener : listeners_) listener->on_reading(reading);
     }
     void deliver(FlowId flow, const std::vector<double>& numbers) { deliver(store(flow, numbers, {})); }
+    void confirm(const CommandResult& result) {
+        for (ControlListener* listener : listeners_) listener->on_command_result(result);
+    }
     void admit_all() {
         for (ControlListener* listener : listeners_) {
             for (const FlowEntry& entry : listed.flows) listener->on_status({entry.spec.id, FlowState::admitted});

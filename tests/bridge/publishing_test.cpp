@@ -37,6 +37,9 @@ public:
     void confirm(std::size_t command) {
         for (ControlListener* listener : listeners_) listener->on_command_result(sent_.at(command));
     }
+    void deliver(const Reading& reading) {
+        for (ControlListener* listener : listeners_) listener->on_reading(reading);
+    }
     void lose_to_rival() {
         rival_ = true;
         if (!opened) return;
@@ -135,6 +138,15 @@ TEST(MqttPublisher, LeavesNoPromiseWithTheBroker) {
     publisher.renew();
     EXPECT_THAT(last.text, testing::HasSubstr("admitted"));
     EXPECT_FALSE(last.retained);
+}
+
+TEST(MqttPublisher, DatesAReadingByTheClockAsItIsNow) {
+    OneValve port;
+    MqttMessage last;
+    MqttPublisher publisher(
+        port, "p", [&](const MqttMessage& message) { last = message; }, [] { return UtcTime{5s}; }, [] { return ""; });
+    port.deliver({.flow = valve, .handed_over = port.now(), .sent_after = port.now() - 40ms, .sampled = UtcTime{1h}});
+    EXPECT_THAT(last.text, testing::HasSubstr("\"sampled_ms\":4960,"));
 }
 
 }  // namespace

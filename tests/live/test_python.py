@@ -104,6 +104,16 @@ class Readings(PythonTest):
         # Every reading since the last one taken was promised. The budget of 20 lasts for 1 s of them.
         self.assertLess(last.age, 2)
 
+    def test_promised_readings_outlast_unsubscribing(self) -> None:
+        (self.plant / "flows.csv").write_text(FLOWS.replace("PT-1,up,200,500,", "PT-1,up,200,10000,"))
+        self.run_plant()
+        plant = self.enterContext(punctual.connect(self.access))
+        plant.subscribe("PT-1.PV")
+        next(each for each in plant.readings(90) if each.quality == "good")
+        time.sleep(2)
+        plant.unsubscribe("PT-1.PV")
+        self.assertGreaterEqual(len(list(plant.readings(1))), 5)
+
     def test_no_thread_of_a_connection_runs_on_into_the_exit_handlers(self) -> None:
         self.run_plant()
         with mock.patch.dict(os.environ, PUNCTUAL_ACCESS=str(self.access)):

@@ -1,9 +1,10 @@
 """A command goes to the plant, the flow and the range that the operator means."""
 import os
 import shutil
+import signal
 import subprocess
 
-from live_plant import FLOWS, ServingTest, eventually
+from live_plant import FLOWS, GATEWAYS, ServingTest, children_of, eventually
 
 
 class Send(ServingTest):
@@ -32,6 +33,44 @@ class Send(ServingTest):
         ports = [f'{name} = "127.0.0.1:{self.free_port()}"' for name in ("air", "GW-1", "GW-2", "GW-3")]
         (self.scratch / "other.toml").write_text("\n".join([ports[0], "[gateways]", *ports[1:]]))
         self.punctual("provision", "other", "--addresses", "other.toml", "--state", "other-state")
+
+    def test_a_value_may_begin_with_a_minus_and_a_point(self) -> None:
+        self.run_plant()
+        self.punctual("send", "PV-1.OUT", "-.5", "--wait", "60")
+        self.assertEqual(self.receipts(), [("PV-1.OUT", -0.5)])
+
+    def test_a_signal_loses_neither_the_outcome_nor_the_row(self) -> None:
+        (self.plant / "flows.csv").write_text(FLOWS.replace("down,250,500,", "down,250,60000,"))
+        valve = children_of(self.run_plant())["PV-1"]
+        self.punctual("send", "PV-1.OUT", "1", "--wait", "60")
+        os.kill(valve, signal.SIGSTOP)
+        self.addCleanup(os.kill, valve, signal.SIGCONT)
+        send = self.start("send", "PV-1.OUT", "2", "--take-over", "--wait", "60")
+        self.assertRaises(subprocess.TimeoutExpired, send.wait, 3)
+        send.terminate()
+        said = send.communicate(timeout=30)[0]
+        self.assertEqual(send.returncode, 1)
+        self.assertRegex(said, "unknown|not_sent")
+        rows = [row["value"] for row in self.attempt("history", "--kind", "commands")]
+        self.assertEqual(rows, [1, 2] if "unknown" in said else [1])
+
+    def test_a_break_of_a_few_seconds_at_its_end_loses_no_row(self) -> None:
+        (self.plant / "flows.csv").write_text(FLOWS.replace("down,250,500,", "down,250,4000,"))
+        parts = children_of(self.run_plant())
+        self.punctual("send", "PV-1.OUT", "1", "--wait", "60")
+        for name in ("PV-1", *GATEWAYS):
+            self.addCleanup(os.kill, parts[name], signal.SIGCONT)
+        os.kill(parts["PV-1"], signal.SIGSTOP)
+        send = self.start("send", "PV-1.OUT", "2", "--take-over", "--wait", "60")
+        self.assertRaises(subprocess.TimeoutExpired, send.wait, 3)
+        for name in GATEWAYS:
+            os.kill(parts[name], signal.SIGSTOP)
+        send.terminate()
+        self.assertRaises(subprocess.TimeoutExpired, send.wait, 4)
+        for name in GATEWAYS:
+            os.kill(parts[name], signal.SIGCONT)
+        sent = [1, 2] if "unknown" in send.communicate(timeout=30)[0] else [1]
+        eventually(lambda: [row["value"] for row in self.attempt("history", "--kind", "commands")] == sent)
 
     def test_a_max_that_comes_while_it_waits_holds(self) -> None:
         self.run_plant()

@@ -1,4 +1,5 @@
 """Headroom, losses and fixes, as `punctual plan` gives them, held against `punctual sim`."""
+import csv
 import json
 import math
 import os
@@ -102,6 +103,26 @@ class SizingTest(ProgramTest):
         share = self.sim(PILOT, scenario)["promised_share"]
         self.assertLess(share, 0.99)
         self.assertAlmostEqual(loss["promised_share"], share, delta=0.02)
+
+    def test_a_loop_that_holds_at_first_after_a_loss_is_listed_if_it_falls_later(self) -> None:
+        plant = self.plant(["GW-1,gateway,18,27", "GW-2,gateway,25,24", "GW-3,gateway,2,8", "RP-00,repeater,-22,28",
+                            "RP-01,repeater,-62,29", "RP-02,repeater,-102,31", "T00,sensor,-147,35",
+                            "V00,actuator,-143,34", "T01,sensor,-141,28", "V01,actuator,-144,27"], [], "site_seed = 1")
+        (plant / "flows.csv").write_text(
+            "flow,device,direction,period_ms,min_period_ms,deadline_ms,q,priority,loop\n"
+            "T00.PV,T00,up,250,50,120,0.95,1,L00\nV00.OUT,V00,down,250,250,60,0.95,0,L00\n"
+            "T01.PV,T01,up,1000,1000,4000,0.9,1,L01\nV01.OUT,V01,down,1000,1000,2000,0.9,0,L01\n")
+        plan = self.plan(plant, "--any-one-loss")
+        relays = [loss for loss in plan["losses"] if loss["device"].startswith("RP")]
+        self.assertTrue(relays)
+        for loss in relays:
+            (self.scratch / "loss.toml").write_text(
+                f'duration_s = 98\n[[event]]\ntype = "power_off"\nat_s = 65\ndevices = ["{loss["device"]}"]\n')
+            self.sim(plant, "loss.toml", "--record", "record")
+            rows = csv.DictReader((self.scratch / "record/status.csv").read_text().splitlines())
+            states = {row["flow"]: row["state"] for row in rows if int(row["t_us"]) < 95e6}
+            lost = {"L" + flow[1:3] for flow, state in states.items() if state != "admitted"}
+            self.assertEqual(set(loss["loops_lost"]), lost - set(plan["intact"]["loops_lost"]), loss["device"])
 
     def test_saved_limits_are_the_plans_own_and_a_mistake_in_them_is_named(self) -> None:
         plant = self.crowd(80)

@@ -32,7 +32,9 @@ class Terms(ProgramTest):
                 server.terminate()
 
     def report(self, record: Path) -> Any:
-        return json.loads(self.punctual("report", self.plant, self.scenario, record, "--json"))
+        report = json.loads(self.punctual("report", self.plant, self.scenario, record, "--json"))
+        self.assertIsNone(report["seed"])
+        return report
 
     def edit(self, name: str) -> None:
         for file in (self.plant / "flows.csv", self.plant / "devices.csv"):

@@ -30,7 +30,9 @@ std::unique_ptr<RegisterLayout> layout_in(const std::filesystem::path& file, con
 ModbusBridge::ModbusBridge(net::Loop& loop, const client::Access& access, const net::Endpoint& endpoint,
                            const ModbusOptions& options, const std::optional<std::filesystem::path>& map_file)
     : loop_(loop),
-      plant_(loop, access, {.role = options.allow_writes ? ControllerRole::primary : ControllerRole::observer}) {
+      plant_(loop, access,
+             {.role = options.allow_writes ? ControllerRole::primary : ControllerRole::observer,
+              .prompt_receipts = true}) {
     plant_.connect();
     bank_.emplace(plant_, options, map_file ? layout_in(*map_file, plant_.directory(), options) : nullptr);
     last_values_.emplace(plant_, bank_->image(), options.allow_writes, net::utc_now());

@@ -63,12 +63,14 @@ void MqttPublisher::on_reading(const Reading& reading) {
     if (tag == nullptr) return;
     const Duration age = reading.handed_over - reading.sent_after;
     const Duration life = stale_after(tag->format.flow());
+    // The time of day may have been stepped since the controller last read it.
+    const UtcTime sampled = time_of_day_() - (port_.now() - reading.sent_after);
     const Values values = tag->format.unpack(reading.payload);
     Json json{{"flow", tag->name},
               {"value", nullptr},
               {"quality", name(quality_of(values, age <= life, tag->state))},
-              {"sampled_ms", unix_ms(reading.sampled)},
-              {"valid_until_ms", unix_ms(reading.sampled + life)},
+              {"sampled_ms", unix_ms(sampled)},
+              {"valid_until_ms", unix_ms(sampled + life)},
               {"serial", reading.serial},
               {"payload", fmt::format("{:02x}", fmt::join(reading.payload, ""))}};
     add_values(json, tag->format, values);

@@ -102,10 +102,11 @@ Sample ProcessImage::sample(FlowId flow, Instant now) const {
     Values values = format(flow)->unpack(tag.payload);
     if (!tag.sent_after) return {std::move(values.numbers), Quality::stale};
     const Duration age = now - *tag.sent_after;
-    // Since a receipt in history, the valve may have failed safe or had another controller.
-    const bool fresh = spec.direction == Direction::up
-                           ? age <= stale_after(spec)
-                           : !tag.restored && tag.writes.kept_up_since(*tag.sent_after, spec, now);
+    // Since a receipt in history, the valve may have failed safe or had another controller. Once its watchdog is due it
+    // may have failed safe too, though writes go on.
+    const bool fresh = spec.direction == Direction::up ? age <= stale_after(spec)
+                                                       : !tag.restored && age <= format(flow)->watchdog() &&
+                                                             tag.writes.kept_up_since(*tag.sent_after, spec, now);
     const Quality quality = quality_of(values, fresh, tag.state);
     return {std::move(values.numbers), quality, age};
 }

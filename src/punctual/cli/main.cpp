@@ -45,6 +45,10 @@ ExitStatus run_command_line(int argc, char** argv) {
         "Exit status: 0 if every promise was kept, 1 if one was broken, 2 for bad input, 3 for any other failure.");
 
     std::vector<std::string> words(argv + 1, argv + argc);
+    // CLI11 takes -0.5 for a number, but -.5 for an option.
+    for (std::string& word : words) {
+        if (word.starts_with("-.")) word.insert(1, "0");
+    }
     if (!words.empty() && !words[0].starts_with('-')) {
         require_command(words[0]);
         words = repeat_list_options(*app.get_subcommand(words[0]), words);

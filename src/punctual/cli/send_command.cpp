@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/hex.hpp>
+#include <csignal>
 #include <nlohmann/json.hpp>
 
 #include "punctual/cli/command.hpp"
@@ -55,6 +56,9 @@ public:
         // So that a mistake takes the valve from nobody.
         static_cast<void>(payload_for(plant, words[0], std::span(words).subspan(1)));
 
+        // Once the command is out, the valve may have moved. Its outcome and its row in history are then awaited.
+        bool stopped = false;
+        loop.on_signals({SIGINT, SIGTERM, SIGHUP}, [&] { stopped = true; });
         plant.subscribe(*this);
         plant.open(flow.id);
         // The plant's list may change at any time.
@@ -68,21 +72,27 @@ public:
         };
         insist();
         const net::Ticker again(loop, 1s, insist);
-        loop.run_until([&] { return !listed() || can_send(plant.status(flow.id)); }, from_seconds(wait_s_));
+        loop.run_until([&] { return stopped || !listed() || can_send(plant.status(flow.id)); }, from_seconds(wait_s_));
         if (!listed()) throw BadInput(fmt::format("nothing was sent to {}: it was removed meanwhile", shown(words[0])));
         const FlowStatus status = plant.status(flow.id);
         const Payload payload = payload_for(plant, words[0], std::span(words).subspan(1));
-        if (plant.spec(words[0]).id != flow.id) {
+        if (stopped) {
+            result_ = {.outcome = CommandOutcome::not_sent, .why = "it was stopped"};
+        } else if (plant.spec(words[0]).id != flow.id) {
             result_ = {.outcome = CommandOutcome::not_sent, .why = "the plant's list changed meanwhile"};
         } else if (promised_ && !can_send(status)) {
             result_ = {.outcome = CommandOutcome::not_sent, .why = "the flow was not admitted in time"};
         } else {
             plant.send(flow.id, payload);
         }
-        loop.run_until([this] { return result_.has_value(); }, plant.spec(words[0]).deadline + 10s);
+        loop.run_until([&] { return stopped || result_; }, plant.spec(words[0]).deadline + 10s);
         // A promise that is left open costs the valve's next controller the commands that may have been in flight.
         if (listed() && plant.status(flow.id).state == FlowState::admitted) plant.close(flow.id);
         plant.finish();
+        // The command's row is the only record of who moved the valve, so it is worth waiting out a short break.
+        if (!plant.history_kept()) plant.finish(10s);
+        if (!plant.history_kept())
+            fmt::print(stderr, "No gateway has confirmed this command's row, so history may lack it.\n");
         print(words[0], status, result_.value());
         return result_->outcome == CommandOutcome::confirmed ? ExitStatus::ok : ExitStatus::broken;
     }

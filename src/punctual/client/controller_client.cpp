@@ -30,7 +30,8 @@ ControllerConfig config_for(const Access& access, const ControllerOptions& optio
             .time_of_day = net::utc_now(),
             .lateness = scheduling_delay,
             .mirror = options.mirror,
-            .clock = options.clock->fresh()};
+            .clock = options.clock->fresh(),
+            .prompt_receipts = options.prompt_receipts};
 }
 
 std::string handshake_refusal(const host::LinkWire& wire) {
@@ -127,6 +128,8 @@ void ControllerClient::finish(Duration patience) {
     };
     parts_->waker.loop().see_through(kept, patience);
 }
+
+bool ControllerClient::history_kept() const { return parts_->controller.history_kept(); }
 
 FlowSpec ControllerClient::spec(std::string_view name) const {
     const auto& flows = directory().flows;

@@ -16,6 +16,7 @@ struct ControllerOptions {
     const host::HostClock* clock = &host::machine_clock();
     DropSink* drops = nullptr;
     bool mirror = false;  ///< An observer shows the controller's states of sensors, instead of judging them itself.
+    bool prompt_receipts = false;  ///< As in `ControllerConfig`.
 };
 
 /// A controller of a live plant. It keeps a link to every gateway, and works while `loop` runs.
@@ -46,6 +47,8 @@ public:
     /// Neither a stop of the loop nor a listener that throws cuts it short. From a listener or a timer it returns at
     /// once, and the loop does the waiting before it stops.
     void finish(Duration patience = 2s);
+    /// Whether every command has ended, and the gateways have stored all of this controller's history.
+    [[nodiscard]] bool history_kept() const;
     /// These two throw BadInput for a name that the plant lacks.
     [[nodiscard]] FlowSpec spec(std::string_view name) const;
     [[nodiscard]] FlowId flow(std::string_view name) const { return spec(name).id; }

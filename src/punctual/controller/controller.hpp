@@ -31,6 +31,8 @@ struct ControllerConfig {
     /// For measuring needless refusals only: these flows are admitted where others would be refused, and never marked.
     std::vector<FlowId> forced;
     FreshClock clock;
+    bool prompt_receipts =
+        false;  ///< Valves answer each command at once. Otherwise they save air by bundling receipts.
 };
 
 /// The one place that removes duplicates, orders, checks deadlines and decides status. It does no I/O.

@@ -14,8 +14,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Loss, device, lost, interrupted, share)
 
 namespace {
 
-/// By then every flow that a loss cuts off has been marked. A watch ends at the first look that finds no loop lost.
-constexpr Duration look_gap = 2 * share_watch;
 /// Enough to give a second run other draws.
 constexpr Duration second_delay = 1s;
 
@@ -72,14 +70,12 @@ private:
         simulation_.run_for(std::min(delay, (end - simulation_.now()) / 2));
         const TrueTime from = simulation_.now();
         simulation_.station(device).power_off();
-        simulation_.run_until(std::min(from + look_gap, end + closing_silence));
-        const double share = promised_share(simulation_.findings({from, std::min(from + share_watch, end)}).all.counts);
-        while (true) {
-            Loss loss = cost_of(device, trial_so_far(simulation_, {from, std::min(simulation_.now(), end)}));
-            loss.share = share;
-            if (loss.lost.empty() || simulation_.now() >= end) return loss;
-            simulation_.run_until(std::min(simulation_.now() + look_gap, end));
-        }
+        // A loop may hold on a weak path at first, so the whole time is watched. Even a short watch lasts until the
+        // messages of the share's time have arrived or expired.
+        simulation_.run_until(std::clamp(from + 2 * share_watch, end, end + closing_silence));
+        Loss loss = cost_of(device, trial_so_far(simulation_, {from, end}));
+        loss.share = promised_share(simulation_.findings({from, std::min(from + share_watch, end)}).all.counts);
+        return loss;
     }
 
     [[nodiscard]] Loss cost_of(std::size_t device, const Trial& without) const {

@@ -49,7 +49,9 @@ void Inbox::count_late(std::uint64_t readings) {
 
 void Inbox::forget(const std::set<FlowId>& flows) {
     const std::lock_guard lock(mutex_);
-    std::erase_if(readings_, [&](const FlowReading& waiting) { return flows.contains(waiting.reading.flow); });
+    std::erase_if(readings_, [&](const FlowReading& waiting) {
+        return !waiting.reading.promised && flows.contains(waiting.reading.flow);
+    });
 }
 
 std::optional<Event> Inbox::take(bool with_changes) {

@@ -60,6 +60,7 @@ public:
     std::map<FlowId, int> backlogs(Instant before);
     /// Counts readings that passed while the connection was paused with the program.
     void count_late(std::uint64_t readings);
+    /// Drops the readings of flows that have been closed, but for the promised ones, which are still owed.
     void forget(const std::set<FlowId>& flows);
 
     /// Never waits. Changes come before readings, and are left where they are unless `with_changes`.

@@ -19,8 +19,8 @@ struct LinkLoad {
 
 /// What only the driver of a run knows.
 struct RunFigures {
-    std::string driver;  ///< "sim" or "run".
-    std::uint64_t seed = 0;
+    std::string driver;                 ///< "sim" or "run".
+    std::optional<std::uint64_t> seed;  ///< A record's rows don't say it.
     double wall_s = 0;
     std::uint64_t processes = 1;
     std::uint64_t frames = 0;  ///< Over the whole run.

@@ -221,7 +221,7 @@ Json summarise(const Plant& plant, const Scenario& scenario, const Findings& fin
                  {"plant", plant.name},
                  {"driver", run.driver},
                  {"router", "punctual"},
-                 {"seed", run.seed},
+                 {"seed", run.seed ? Json(*run.seed) : Json()},
                  {"duration_s", to_seconds(scenario.duration)},
                  {"score_s", {to_seconds(scenario.score_from), to_seconds(scenario.score_until)}},
                  {"promises_kept", findings.breaches.empty()}};

@@ -50,8 +50,8 @@ public:
     explicit Text(const Json& summary) : summary_(summary) {}
 
     std::string compose() && {
-        line("{}: {}, seed {}; {:g} s, scored from {:g} to {:g} s; took {:.1f} s", words(at("plant")),
-             words(at("driver")), whole(at("seed")), real(at("duration_s")), real(at("score_s")[0]),
+        line("{}: {}{}; {:g} s, scored from {:g} to {:g} s; took {:.1f} s", words(at("plant")), words(at("driver")),
+             at("seed").is_null() ? "" : ", seed " + at("seed").dump(), real(at("duration_s")), real(at("score_s")[0]),
              real(at("score_s")[1]), real(at("wall_s")));
         line("");
         classes();

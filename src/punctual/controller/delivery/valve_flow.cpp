@@ -100,7 +100,8 @@ void ValveFlow::dispatch(Sent command, bool in_charge) {
     } else {
         // A valve on trial needs the service that it would get if admitted, or it could never prove itself under load.
         const bool served = admission().admitted() || on_trial();
-        const bool urgent = served && pace().last() * (budget_left() - 1) < urgent_budget;
+        const bool urgent =
+            served && (around().config.prompt_receipts || pace().last() * (budget_left() - 1) < urgent_budget);
         const bool answers =
             sent.serial <= last_confirmed_ + outage_run || issued <= last_confirmed_issued_ + valve_memory;
         around().gateways.send(route->gateway->link, wire::Command{spec().id,

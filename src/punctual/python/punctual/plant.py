@@ -74,6 +74,7 @@ class Plant:
         self._session.subscribe(names, True)
 
     def unsubscribe(self, *names: str) -> None:
+        """Readings that were sent while a flow was admitted are still given."""
         self._session.subscribe(names, False)
 
     def readings(self, duration: float | None = None) -> Iterator[Reading]:
