@@ -99,7 +99,16 @@ TEST_F(Start, NeverGoesBackToAnEarlierValue) {
 }
 
 TEST_F(Start, LeavesOutAValueInFormerUnits) {
+    plant.store(meter, {1, 0}, 1s);
+    plant.listed.instruments.revisions = {{meter, {}, 9, plant.listed.instruments.of(meter).variables}};
+    plant.change_meter({{"total", ValueType::uint32, "t"}, {"empty", ValueType::boolean}});
+    start();
+    EXPECT_EQ(sample(meter).quality, Quality::none);
+}
+
+TEST_F(Start, LeavesOutAValueOfAnEarlierReleaseThatMayBeInFormerUnits) {
     plant.store(pressure, {1}, 1s);
+    plant.stored.back().payload.label = {};
     plant.listed.instruments.revisions = {{pressure, {}, 9, {{.units = "psi"}}},
                                           {pressure, plant.date(), 9, {{.units = "bar"}}}};
     start();

@@ -59,6 +59,27 @@ TEST_F(LostFence, ACountThatLeavesNoRoomForATermKeepsEveryNewControllerOut) {
     EXPECT_EQ(bare.count(), (1 << 30) + 1);
 }
 
+TEST_F(LostFence, AValveWithAnEmptyOrOldFlashFirstObeysOnlyAControllerThatHearsMostGateways) {
+    const auto obeys = [&](Serial serial, bool cut_off) {
+        commands.clear();
+        root->send_command(now, valve_flow.id, serial, numbered(serial), now + valve_flow.deadline, {.cut_off = cut_off});
+        run_for(1s);
+        return !commands.empty();
+    };
+    open(valve_flow);
+    restart();
+    ASSERT_TRUE(obeys(of_term(1, 0), false));
+    Serial count = 0;
+    for (const Flash& flash : {Flash{}, device_flash}) {
+        ASSERT_TRUE(obeys(of_term(2, ++count), false));
+        device_flash = flash;
+        restart();
+        EXPECT_FALSE(obeys(of_term(1, ++count), true));
+        EXPECT_TRUE(obeys(of_term(2, ++count), false));
+        EXPECT_TRUE(obeys(of_term(2, ++count), true));
+    }
+}
+
 using SwappedFlows = LostFence;
 
 TEST_F(SwappedFlows, AValveTakesNoCommandOfAnotherFlowThatHasItsNumber) {

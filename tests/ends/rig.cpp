@@ -104,6 +104,7 @@ void Rig::restart_device() {
     DeviceListener& listener = *this;
     DeviceConfig device_config{config(device_address), keys_of(device_address), {[this] { return now; }}};
     device_config.flow_name = [name = flow_name_at_device](FlowId /*flow*/) { return name; };
+    device_config.meaning = [this](FlowId /*flow*/) { return meaning_at_device; };
     device.emplace(now, device_config, radio_, *device_counter, listener, drops);
     for (const auto& [id, flow] : flows_) device->open(now, flow);
 }
@@ -127,6 +128,16 @@ void Rig::command(const FlowSpec& flow, Serial serial, bool in_doubt, bool urgen
 void Rig::on_command(Instant /*at*/, FlowId /*flow*/, const Payload& payload) {
     commands.push_back(payload);
     if (after_command) after_command();
+}
+
+void Rig::on_watchdog(Instant at, FlowId /*flow*/) {
+    watchdogs.push_back(at);
+    if (after_watchdog) after_watchdog();
+}
+
+void Rig::on_fail_safe(Instant at, FlowId /*flow*/, const Payload& /*payload*/) {
+    fail_safes.push_back(at);
+    if (after_fail_safe) after_fail_safe();
 }
 
 Message Rig::carried(const Message& message) {

@@ -19,6 +19,8 @@ public:
 
     /// Lists the flow at the gateway, and opens or changes it at the device.
     void open(const FlowSpec& flow);
+    /// Gives the gateway alone other lists, until it restarts or a flow is opened.
+    void apply(const FlowSpec& flow) { root->set_directory(directory_of({flow})); }
     /// The device keeps its flash, and opens its flows again.
     void restart_device();
     void restart_gateway();
@@ -33,6 +35,7 @@ public:
     /// These two count from the next restart of the device.
     BootCounter* device_counter = &device_flash;
     std::string flow_name_at_device;
+    Meaning meaning_at_device = Meaning::bare_float;
     Drops drops;
     GatewayLog gateway;
     std::optional<Device> device;
@@ -40,7 +43,10 @@ public:
 
     std::vector<Payload> commands;  ///< As handed to the device's application.
     std::vector<Instant> watchdogs;
+    std::vector<Instant> fail_safes;
     std::vector<FlowState> states;
+    std::function<void()> after_watchdog;
+    std::function<void()> after_fail_safe;
     std::function<void()> after_command;
     bool swallows = false;          ///< Messages to the gateway are lost.
     std::size_t message_bytes = 0;  ///< Of all readings and commands sent.
@@ -72,7 +78,9 @@ private:
 
     void on_command(Instant at, FlowId flow, const Payload& payload) override;
     void on_state(Instant /*at*/, FlowId /*flow*/, FlowState state) override { states.push_back(state); }
-    void on_watchdog(Instant at, FlowId /*flow*/) override { watchdogs.push_back(at); }
+    void on_watchdog(Instant at, FlowId flow) override;
+    void on_fail_safe(Instant at, FlowId flow, const Payload& payload) override;
+    std::optional<Payload> fail_safe_value(FlowId /*flow*/) override { return numbered(0); }
     void list_flows();
     /// The message as its receiver reads it. A hop always takes a little off its life.
     Message carried(const Message& message);

@@ -16,10 +16,11 @@ protected:
         open(flow);
         run_for(5s);
         watchdogs.clear();
+        fail_safes.clear();
     }
 
     [[nodiscard]] Message issued(Serial serial) const {
-        return make_message(Kind::command, flow, serial, numbered(serial), now + flow.deadline,
+        return make_message(Kind::command, flow, serial, numbered(serial), now + life_of(Kind::command, flow),
                             MessageKey(keys_of(device_address).device));
     }
 
@@ -170,6 +171,55 @@ TEST_F(Commands, AreNotHandedOverAgainAfterARestart) {
     EXPECT_EQ(drops.count(DropReason::sent_before_start), 1);
 }
 
+TEST_F(Commands, AreNotHandedOverAgainAfterARestartWhateverDeadlineTheValvesFileHas) {
+    Serial serial = 100;
+    for (const Duration in_file : {60ms, 200ms, 4000ms}) {
+        for (const Duration in_force : {60ms, 1000ms, 1001ms, 2500ms, 4000ms, 60'000ms}) {
+            flow.deadline = in_file;
+            join();
+            flow.deadline = in_force;
+            apply(flow);
+            commands.clear();
+            command(flow, serial);
+            run_for(10ms);
+            const Message message = issued(serial + 1);
+            relay(message);
+            run_for(10ms);
+            restart_device();
+            relay(message);
+            run_for(1100ms);
+            command(flow, serial + 2);
+            run_for(5s);
+            EXPECT_THAT(commands, ElementsAre(numbered(serial), numbered(serial + 1), numbered(serial + 2)))
+                << to_ms(in_file) << " ms in the file, " << to_ms(in_force) << " in force";
+            serial += 100;
+        }
+    }
+}
+
+TEST_F(Commands, CannotBeMadeToSeemYoungerThanARestart) {
+    flow.deadline = 4s;
+    join();
+    Message changed = issued(100);
+    changed.life_seconds = 1;
+    relay(changed);
+    EXPECT_THAT(drops.reasons, ElementsAre(DropReason::bad_tag));
+}
+
+TEST_F(Commands, InOtherUnitsThanTheFilesAreRefusedAndTheValveFailsSafe) {
+    join();
+    command(flow, 100);
+    run_for(100ms);
+    meaning_at_device = meaning_of(std::array{Variable{.units = "%"}});
+    for (Serial serial = 101; serial < 140; ++serial) {
+        command(flow, serial);
+        run_for(100ms);
+    }
+    EXPECT_THAT(commands, ElementsAre(numbered(100)));
+    EXPECT_EQ(gateway.arrivals.size(), 1);
+    EXPECT_EQ(fail_safes.size(), 1);
+}
+
 TEST_F(Commands, WithAMinutesDeadlineAreTakenInTheDevicesFirstMinute) {
     flow.deadline = 60s;
     join();
@@ -203,7 +253,7 @@ TEST_F(Commands, StopWhenTheApplicationClosesTheFlowFromAHandOver) {
     relay(issued(101));
     run_for(5s);
     EXPECT_THAT(commands, ElementsAre(numbered(100), numbered(101)));
-    EXPECT_THAT(watchdogs, IsEmpty());
+    EXPECT_EQ(fail_safes.size(), 1);
 }
 
 TEST_F(Commands, MayBeAnsweredWithAReadingFromTheHandOver) {
@@ -354,10 +404,88 @@ TEST_F(Watchdog, StartsAfreshWhenTheFlowOpensAgain) {
     relay(issued(100));
     device->close(now, flow.id);
     run_for(10s);
+    watchdogs.clear();
     open(flow);
     const Instant due = now + patience();
     run_for(10s);
     EXPECT_THAT(watchdogs, ElementsAre(due));
+}
+
+TEST_F(Watchdog, DoesNotFireWhileACommandWaitsBehindAGap) {
+    flow.deadline = 1500ms;
+    join();
+    relay(issued(100));
+    run_for(patience() - 500ms);
+    relay(issued(104));
+    run_for(1400ms);
+    EXPECT_EQ(commands.size(), 2);
+    EXPECT_THAT(watchdogs, IsEmpty());
+}
+
+class FailSafe : public Watchdog {
+protected:
+    FailSafe() {
+        join();
+        relay(issued(100));
+        commanded = now;
+    }
+
+    static void fail() { throw std::runtime_error("the log is full"); }
+
+    Instant commanded;
+};
+
+TEST_F(FailSafe, ComesWhenDueAfterTheFlowHasClosed) {
+    device->close(now, flow.id);
+    run_for(10s);
+    EXPECT_THAT(fail_safes, ElementsAre(commanded + patience()));
+    EXPECT_EQ(watchdogs, fail_safes);
+}
+
+TEST_F(FailSafe, IsNotPutOffByClosingAndOpening) {
+    run_for(patience() / 2);
+    device->close(now, flow.id);
+    open(flow);
+    run_for(10s);
+    EXPECT_THAT(fail_safes, ElementsAre(commanded + patience()));
+}
+
+TEST_F(FailSafe, ComesAtOnceWhenTheFlowIsRemoved) {
+    device->remove(now, flow.id);
+    EXPECT_THAT(fail_safes, ElementsAre(commanded));
+    run_for(10s);
+    device->remove(now, flow.id);
+    EXPECT_THAT(watchdogs, ElementsAre(commanded));
+    EXPECT_EQ(watchdogs, fail_safes);
+}
+
+TEST_F(FailSafe, WaitsForTheEndOfAHandOverThatRemovesTheFlow) {
+    after_command = [&] {
+        device->remove(now, flow.id);
+        EXPECT_THAT(fail_safes, IsEmpty());
+    };
+    relay(issued(101));
+    EXPECT_THAT(fail_safes, ElementsAre(commanded));
+}
+
+TEST_F(FailSafe, FollowsAWatchdogThatHasThrown) {
+    after_watchdog = fail;
+    EXPECT_THROW(run_for(10s), std::runtime_error);
+    run_for(10s);
+    EXPECT_THAT(fail_safes, ElementsAre(commanded + patience()));
+    EXPECT_EQ(watchdogs, fail_safes);
+}
+
+TEST_F(FailSafe, ComesAgainUntilItIsTakenOrACommandComes) {
+    after_fail_safe = fail;
+    EXPECT_THROW(run_for(10s), std::runtime_error);
+    EXPECT_THROW(run_for(10s), std::runtime_error);
+    after_fail_safe = nullptr;
+    run_for(10ms);
+    relay(issued(101));
+    const Instant due = now + patience();
+    run_for(10s);
+    EXPECT_THAT(fail_safes, ElementsAre(commanded + patience(), commanded + 2 * patience(), due));
 }
 
 TEST_F(Watchdog, FollowsAChangeOfPeriod) {

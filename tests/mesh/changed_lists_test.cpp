@@ -38,6 +38,44 @@ TEST_F(ChangedLists, ASensorIsHeardWithItsFormerDeadlineUntilItHasTheNewOne) {
     EXPECT_FALSE(take(reading(sensor_flow, 3)));
 }
 
+class ChangedUnits : public ChangedLists {
+protected:
+    ChangedUnits() {
+        Directory directory = directory_of({sensor_flow});
+        directory.ranges = {{sensor_flow.id, {0, 10}}};
+        for (const char* units : {"bar", "kPa"}) {
+            directory.instruments.listed = {{sensor_flow.id, {{.units = units}}}};
+            directory.instruments.revisions.push_back({sensor_flow.id, {}, 5, {{.units = units}}});
+            sink.set_directory(directory);
+        }
+    }
+
+    static Meaning in(const std::string& units) { return meaning_of(std::array{Variable{.units = units}}); }
+    [[nodiscard]] Message reading_in(const std::string& units, Serial serial) const {
+        return make_message(Kind::reading, sensor_flow, serial, {numbered(1), Label{in(units)}},
+                            start + sensor_flow.deadline, key);
+    }
+};
+
+TEST_F(ChangedUnits, AReadingIsLabelledWithThoseOfItsDevicesFile) {
+    ASSERT_TRUE(take(reading_in("bar", 1)));
+    EXPECT_EQ(log.arrivals[0].payload, numbered(1));
+    EXPECT_EQ(log.arrivals[0].payload.label, (Label{.meaning = in("bar"), .outdated = true}));
+    ASSERT_TRUE(take(reading_in("kPa", 2)));
+    EXPECT_EQ(log.arrivals[0].payload.label, (Label{.meaning = in("kPa"), .limits = ValueRange{0, 10}}));
+    EXPECT_FALSE(take(reading_in("psi", 3)));
+}
+
+TEST_F(ChangedUnits, SpoilNoMergedTagBeforeOrAfterTheDeviceGetsItsFile) {
+    sink.learn_serial(sensor_flow.id, 1);
+    EXPECT_EQ(sink.expected_tag(reading_in("bar", 2)), reading_in("bar", 2).tag);
+    ASSERT_TRUE(take(reading_in("bar", 2)));
+    EXPECT_EQ(sink.other_tag(reading_in("kPa", 3)), reading_in("kPa", 3).tag);
+    ASSERT_TRUE(take(reading_in("kPa", 3)));
+    EXPECT_EQ(sink.expected_tag(reading_in("kPa", 4)), reading_in("kPa", 4).tag);
+    EXPECT_FALSE(sink.other_tag(reading_in("kPa", 4)));
+}
+
 TEST_F(ChangedLists, AnAddedDeviceIsHeardOnlyUnderItsOwnName) {
     Directory directory = directory_of({sensor_flow});
     directory.past.named_from = device_address;

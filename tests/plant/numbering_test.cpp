@@ -62,7 +62,7 @@ TEST_F(RunningPlant, ReadsANumberingFromBeforeRanges) {
     const Numbering numbering = renumber(load_plant(folder).directory, {});
     std::string old = boost::erase_first_copy(to_text(numbering), R"("ranges":[],)");
     boost::replace_all(old, R"("count")", R"("returns")");
-    boost::replace_first(old, R"("format":4)", R"("format":2)");
+    boost::replace_first(old, R"("format":5)", R"("format":2)");
     ASSERT_THAT(old, testing::Not(HasSubstr("ranges")));
     EXPECT_EQ(parse_numbering(old, "old"), numbering);
 }
@@ -72,7 +72,7 @@ TEST_F(RunningPlant, KeepsTheKeysOfANumberingOfFormat2) {
     std::string old =
         boost::replace_first_copy(to_text(back_up()), R"("count":5,"listed":5)", R"("listed":3,"returns":2)");
     boost::replace_all(old, R"("count")", R"("returns")");
-    write("numbering.json", boost::replace_first_copy(old, R"("format":4)", R"("format":2)"));
+    write("numbering.json", boost::replace_first_copy(old, R"("format":5)", R"("format":2)"));
     const Directory before = now;
     EXPECT_THAT(apply("A,sensor,1,1,3\n", ""), IsEmpty());
     EXPECT_EQ(now.devices, before.devices);
@@ -226,8 +226,8 @@ TEST_F(RunningPlant, RefusesADamagedOrNewerNumbering) {
     const std::string text = to_text(numbering);
     const auto refusal = [&](const std::string& file) { return mistakes_of([&] { parse_numbering(file, "n"); }); };
     EXPECT_THAT(refusal(text.substr(0, text.size() / 2)), ElementsAre(HasSubstr("damaged")));
-    EXPECT_THAT(refusal(boost::replace_first_copy(text, "\"format\":4", "\"format\":5")),
-                ElementsAre(HasSubstr("has format 5")));
+    EXPECT_THAT(refusal(boost::replace_first_copy(text, "\"format\":5", "\"format\":6")),
+                ElementsAre(HasSubstr("has format 6")));
     numbering.addresses.erase("gw-2");
     EXPECT_THAT(refusal(to_text(numbering)), ElementsAre(HasSubstr("a number is missing")));
 }

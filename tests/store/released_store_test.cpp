@@ -76,7 +76,7 @@ TEST_F(ReleasedStore, IsOfANewVersionFromItsFirstChange) {
     DiskWriter writer(folder);
     EXPECT_EQ(version(), 1);
     ASSERT_FALSE(writer.write({{}, {{"any", to_note(1)}}}));
-    EXPECT_EQ(version(), 3);
+    EXPECT_EQ(version(), 4);
 }
 
 TEST_F(ReleasedStore, HasAllItsNotes) {

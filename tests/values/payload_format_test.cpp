@@ -53,7 +53,8 @@ TEST(PayloadFormat, EveryTypeKeepsItsExtremesAndRefusesMore) {
 
 TEST(PayloadFormat, ABooleanRefusesAHalf) {
     EXPECT_EQ(refusal_of(lone(boolean), {"0.5"}), "0.5 is not true, false, 1 or 0");
-    EXPECT_EQ(lone(boolean).refusal(lone(float32).pack({0.5})), "63 is not true, false, 1 or 0");
+    EXPECT_THAT(lone(boolean).refusal(lone(float32).pack({0.5})), HasSubstr("packed for another row"));
+    EXPECT_EQ(lone(boolean).refusal({lone(float32).pack({0.5}), Label{}}), "63 is not true, false, 1 or 0");
     for (const char* word : {"TRUE", "off", "1", "0"}) EXPECT_EQ(refusal_of(lone(boolean), {word}), "");
 }
 

@@ -27,10 +27,12 @@ protected:
 
     [[nodiscard]] PayloadFormat present() const { return format_of(lists, {}); }
 
-    [[nodiscard]] std::string stored(int on_day, const Payload& payload) const {
-        const PayloadFormat format = PastFormats(present(), lists.instruments).at(day(on_day), payload.size());
-        return format.text(format.unpack(payload).numbers);
+    [[nodiscard]] std::string stored(const Payload& payload) const {
+        const auto [format, values, is_certain] = PastFormats(lists, {}).unpack(payload);
+        return format.text(values.numbers) + (values.fault.empty() ? "" : ": " + values.fault);
     }
+    /// As release 0.3.0 stored it.
+    [[nodiscard]] Payload unlabelled(double number) const { return {present().pack({number}), Label{}}; }
 
     Directory lists{.flows = {{"XV"}}};
 };
@@ -47,14 +49,47 @@ TEST_F(Revisions, ARowThatStaysAsItIsAddsNone) {
 TEST_F(Revisions, StoredRowsKeepTheTypesAndUnitsThatTheyHad) {
     const Payload half = present().pack({0.5});
     change(10, 5, {{.units = "bar"}});
-    change(20, 5, {{.units = "psi"}});
+    const Payload in_bar = present().pack({0.5});
+    change(5, 5, {{.units = "psi"}});
+    const Payload in_psi = present().pack({0.5});
     change(30, 4, {{.type = boolean}});
-    EXPECT_EQ(stored(5, half), "0.5");
-    EXPECT_EQ(stored(15, half), "0.5 bar");
-    EXPECT_EQ(stored(25, half), "0.5 psi");
-    EXPECT_EQ(stored(35, present().pack({1})), "true");
-    EXPECT_EQ(stored(35, half), "0.5 psi") << "from a device that still has its old file";
-    EXPECT_EQ(stored(1, {0x3f, 0, 0, 0}), "0.5") << "from a release that kept no revisions";
+    EXPECT_EQ(stored(half), "0.5");
+    EXPECT_EQ(stored(in_bar), "0.5 bar");
+    EXPECT_EQ(stored(in_psi), "0.5 psi");
+    EXPECT_EQ(stored(present().pack({1})), "true");
+}
+
+TEST_F(Revisions, ARowOfValuesThatTheListsDoNotKnowIsAFault) {
+    EXPECT_THAT(stored(PayloadFormat({}, {.variables = {{.units = "bar"}}}).pack({1})), testing::StartsWith(": "));
+}
+
+TEST_F(Revisions, RowsOfAnEarlierReleaseKeepTheUnitsAndLimitsThatTheyHadAtTheUpgrade) {
+    lists = {};
+    change(10, 5, {{.units = "bar"}});
+    lists.ranges = {{{}, {0, 10}}};
+    const std::array rows{unlabelled(5), unlabelled(20)};
+    for (const char* units : {"bar", "kPa", "psi"}) {
+        change(5, 5, {{.units = units}});
+        EXPECT_EQ(stored(rows[0]), "5 bar");
+        EXPECT_EQ(stored(rows[1]), "20 bar: 20 is over its max of 10");
+    }
+    EXPECT_EQ(stored({0x3f, 0, 0, 0}), "0.5") << "from a release that kept no revisions";
+}
+
+TEST_F(Revisions, RowsOfAnEarlierReleaseUnderWhichTheUnitsChangedSayThatTheirsAreNotKnown) {
+    lists = {};
+    change(10, 5, {{.units = "bar"}});
+    change(20, 5, {{.units = "kPa"}});
+    lists.unlabelled.clear();
+    EXPECT_EQ(stored(unlabelled(5)),
+              "5: an earlier release stored it without saying whether it is float[bar] or float[kPa]");
+}
+
+TEST(Meanings, StayWhatStoredRowsHold) {
+    const auto of = [](const std::vector<Variable>& variables) { return number(meaning_of(variables)); };
+    EXPECT_EQ(of({{"Value"}}), 1);
+    EXPECT_EQ(of({{"Speed", int32, "rpm"}, {"run", boolean}}), 1067421884U);
+    EXPECT_NE(of({{.units = "mW"}}), of({{.units = "MW"}}));
 }
 
 TEST_F(Revisions, ADeviceWithItsOldFileIsReadOnlyIfItsLayoutHolds) {
@@ -70,6 +105,7 @@ TEST_F(Revisions, NoSizeGetsASecondLayout) {
     EXPECT_THAT(change(10, 5, {{.type = int32}}), ElementsAre(HasSubstr("set its payload_bytes to 6")));
     EXPECT_THAT(change(10, 9, {{"a"}, {"b"}}), IsEmpty());
     EXPECT_THAT(change(20, 9, {{"b"}, {"a"}}), ElementsAre(HasSubstr("\"a:float b:float\" in 9 bytes")));
+    EXPECT_THAT(change(20, 9, {{"B"}, {"A"}}), ElementsAre(HasSubstr("in 9 bytes")));
     EXPECT_THAT(change(20, 9, {{"a"}, {"c"}}), IsEmpty());
     EXPECT_THAT(change(30, 5, {{}}), IsEmpty());
 }

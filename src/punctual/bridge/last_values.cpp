@@ -83,8 +83,9 @@ void LastValues::on_answer(Search search, const History& answer) {
 
 void LastValues::restore(const HistoryRow& row) {
     // A register has no room to say that its value is in the units that the flow had before.
-    const auto revisions = revisions_of(port_.directory().instruments, row.flow);
-    if (revisions.size() > 1 && row.at < revisions.back().since) return;
+    const PayloadFormat* present = image_.format(row.flow);
+    const StoredValues stored = PastFormats(port_.directory(), row.flow).unpack(row.payload);
+    if (present == nullptr || !stored.is_certain || stored.format.label().meaning != present->label().meaning) return;
     if (!date_) {
         undated_.push_back(row);
         return image_.restore(row, std::nullopt);

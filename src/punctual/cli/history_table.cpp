@@ -45,8 +45,7 @@ std::string cell(const Json& field) {
 
 }  // namespace
 
-HistoryTable::HistoryTable(const Directory& directory, RowKind widest, bool json) : json_(json) {
-    for (const auto& [flow, format] : formats_of(directory)) formats_.try_emplace(flow, format, directory.instruments);
+HistoryTable::HistoryTable(const Directory& directory, RowKind widest, bool json) : json_(json), directory_(directory) {
     const Json example = fields_of("", {.kind = widest});
     for (const auto& field : example.items()) columns_.push_back(field.key());
     if (has_payload(widest)) columns_.insert(columns_.end(), {"units", "quality", "fault", "values"});
@@ -56,8 +55,8 @@ HistoryTable::HistoryTable(const Directory& directory, RowKind widest, bool json
 void HistoryTable::print(const FlowEntry& flow, const HistoryRow& row) const {
     Json fields = fields_of(flow.name, row);
     if (has_payload(row.kind) && row.payload.size() >= min_payload_bytes) {
-        const PayloadFormat format = formats_.at(flow.spec.id).at(row.at, row.payload.size());
-        const Values values = format.unpack(row.payload);
+        const PastFormats& formats = formats_.try_emplace(flow.spec.id, directory_, flow.spec.id).first->second;
+        const auto [format, values, is_certain] = formats.unpack(row.payload);
         add_values(fields, format, values);
         // In JSON, `fault` says as much, and a sound float's line stays as earlier releases wrote it.
         if (!json_) fields["quality"] = name(values.fault.empty() ? Quality::good : Quality::fault);

@@ -18,7 +18,8 @@ public:
 
 private:
     bool json_;
-    std::map<FlowId, PastFormats> formats_;
+    Directory directory_;
+    mutable std::map<FlowId, PastFormats> formats_;  ///< Of the flows printed so far.
     std::vector<std::string> columns_;
 };
 

@@ -18,10 +18,12 @@ namespace {
 /// A gateway has to guess which of a frame's messages have the new key, so devices take theirs at different times.
 constexpr Duration key_check_period = 4s;
 
+std::invalid_argument no_such_flow(const DeviceSetup& setup) { return std::invalid_argument(setup.device.name + " has no such flow"); }
+
 template <class Test>
 const FlowEntry& flow_where(const DeviceSetup& setup, const Test& test) {
     const auto found = std::ranges::find_if(setup.flows, test);
-    if (found == setup.flows.end()) throw std::invalid_argument(setup.device.name + " has no such flow");
+    if (found == setup.flows.end()) throw no_such_flow(setup);
     return *found;
 }
 
@@ -56,7 +58,8 @@ struct DeviceClient::Parts {
                   setup.keys,
                   options.clock->fresh(),
                   [this](FlowId flow) { return entry_of(setup, flow).name; },
-                  setup.former.key},
+                  setup.former.key,
+[this](FlowId flow) { return formats.at(flow).label().meaning; }},
                  *radios.radios().front(), boot_counter, options.opaque_commands ? listener : guard,
                  host::or_ignored(options.drops)),
           key_check(loop, [this, file = absolute(setup_file)] { check_keys(file); }) {
@@ -84,8 +87,21 @@ struct DeviceClient::Parts {
         waker.enter([this](Instant now) { device.set_keys(now, {setup.keys.device, setup.former.key}); });
     }
 
+    void set_rows(std::vector<FlowEntry> flows, Instruments instruments) {
+        // The valves go first, so that the application can still look them up when it is given their fail-safe values.
+        for (const FlowEntry& old : std::vector(setup.flows)) {
+            const auto same = [&](const FlowEntry& flow) {
+                return flow.spec.id == old.spec.id && folded(flow.name) == folded(old.name);
+            };
+            if (std::ranges::none_of(flows, same)) waker.enter([&](Instant now) { device.remove(now, old.spec.id); });
+        }
+        setup.flows = std::move(flows);
+        setup.instruments = std::move(instruments);
+        for (auto& [flow, format] : formats_in(setup)) formats[flow] = std::move(format);
+    }
+
     DeviceSetup setup;
-    std::map<FlowId, PayloadFormat> formats;
+    std::map<FlowId, PayloadFormat> formats;  ///< With those of removed flows, which may be owed a fail-safe value.
     ValveGuard guard;
     std::optional<host::BootCounterFile> boot_file;
     BootCounter& boot_counter;
@@ -107,16 +123,7 @@ FlowId DeviceClient::flow(std::string_view name) const {
     return flow_where(setup(), [name](const FlowEntry& entry) { return entry.name == name; }).spec.id;
 }
 
-void DeviceClient::set_flows(std::vector<FlowEntry> flows) {
-    for (const FlowEntry& old : setup().flows) {
-        const auto same = [&](const FlowEntry& flow) {
-            return flow.spec.id == old.spec.id && folded(flow.name) == folded(old.name);
-        };
-        if (std::ranges::none_of(flows, same)) close(old.spec.id);
-    }
-    parts_->setup.flows = std::move(flows);
-    parts_->formats = formats_in(setup());
-}
+void DeviceClient::set_flows(std::vector<FlowEntry> flows) { parts_->set_rows(std::move(flows), setup().instruments); }
 
 void DeviceClient::set_setup(const DeviceSetup& newer) {
     if (!setup().is_same_transmitter(newer)) {
@@ -124,11 +131,14 @@ void DeviceClient::set_setup(const DeviceSetup& newer) {
             fmt::format("that setup of {} is for a new transmitter, with another key: restart the device with it",
                         newer.device.name));
     }
-    parts_->setup.instruments = newer.instruments;
-    set_flows(newer.flows);
+    parts_->set_rows(newer.flows, newer.instruments);
 }
 
-const PayloadFormat& DeviceClient::format(FlowId flow) const { return parts_->formats.at(spec_of(setup(), flow).id); }
+const PayloadFormat& DeviceClient::format(FlowId flow) const {
+    const auto found = parts_->formats.find(flow);
+    if (found == parts_->formats.end()) throw no_such_flow(setup());
+    return found->second;
+}
 
 void DeviceClient::open(FlowId flow) {
     at_once([&](Instant now, Device& device) { device.open(now, spec_of(setup(), flow)); });
@@ -144,7 +154,8 @@ void DeviceClient::send(FlowId flow, const Payload& payload) {
         throw std::invalid_argument(
             fmt::format("a reading needs a flow that goes up, and {} bytes", spec.payload_bytes));
     }
-    at_once([&](Instant now, Device& device) { device.send(now, flow, payload); });
+    const Payload labelled(payload, label_to_send(payload.label, format(flow).label(), setup().instruments, flow));
+    at_once([&](Instant now, Device& device) { device.send(now, flow, labelled); });
 }
 
 void DeviceClient::at_once(const std::function<void(Instant, Device&)>& work) {

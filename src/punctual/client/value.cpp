@@ -12,14 +12,15 @@ PayloadFormat one_float(std::size_t bytes) {
 
 }  // namespace
 
-Payload value_payload(float value, std::size_t bytes) { return one_float(bytes).pack({value}); }
+// These know no flow, and so no units: they pack and unpack bare bytes.
+Payload value_payload(float value, std::size_t bytes) { return {one_float(bytes).pack({value}), Label{}}; }
 
 float value_of(const Payload& payload) {
-    return static_cast<float>(one_float(payload.size()).unpack(payload).numbers.front());
+    return static_cast<float>(one_float(payload.size()).unpack({payload, Label{}}).numbers.front());
 }
 
 double decimal_value_of(const Payload& payload) { return shortest_decimal(ValueType::float32, value_of(payload)); }
 
-bool is_sound(const Payload& payload) { return one_float(payload.size()).unpack(payload).fault.empty(); }
+bool is_sound(const Payload& payload) { return !payload.label.outdated && one_float(payload.size()).unpack({payload, Label{}}).fault.empty(); }
 
 }  // namespace punctual::client

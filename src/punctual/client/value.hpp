@@ -10,7 +10,8 @@ Payload value_payload(float value, std::size_t bytes);
 float value_of(const Payload& payload);
 /// The value's shortest decimal, for formats that have only doubles: 42.1, and not 42.099998474121094.
 double decimal_value_of(const Payload& payload);
-/// Whether the value is finite, and its status byte, if there is one, says that it is good.
+/// Whether the value is finite, its status byte, if any, says that it is good, and its device's file has the units of
+/// the plant's lists.
 bool is_sound(const Payload& payload);
 
 }  // namespace punctual::client

@@ -9,13 +9,17 @@ namespace punctual::client {
 /// commands, its watchdog time and its fail-safe value.
 class ValveGuard final : public DeviceListener {
 public:
-    /// `formats` must have every flow that is open.
+    /// `formats` must have every flow that has been opened.
     ValveGuard(const std::map<FlowId, PayloadFormat>& formats, DeviceListener& application)
         : formats_(formats), application_(application) {}
 
-    [[nodiscard]] bool accepts(FlowId flow, const Payload& payload) override;
+    [[nodiscard]] bool accepts(FlowId flow, const Payload& payload) override {
+ return formats_.at(flow).refusal(payload).empty() && application_.accepts(flow, payload);
+}
     [[nodiscard]] Duration watchdog_time(const FlowSpec& flow) override { return formats_.at(flow.id).watchdog(); }
-    void on_watchdog(Instant now, FlowId flow) override;
+    [[nodiscard]] std::optional<Payload> fail_safe_value(FlowId flow) override { return formats_.at(flow).fail_safe(); }
+    void on_watchdog(Instant now, FlowId flow) override { application_.on_watchdog(now, flow); }
+    void on_fail_safe(Instant now, FlowId flow, const Payload& payload) override { application_.on_fail_safe(now, flow, payload); }
     void on_command(Instant now, FlowId flow, const Payload& payload) override {
         application_.on_command(now, flow, payload);
     }

@@ -130,7 +130,8 @@ CommandId Controller::send(FlowId flow, const Payload& payload, Instant issued) 
             fmt::format("this flow's commands have {} bytes, not {}", valve.spec().payload_bytes, payload.size()));
     }
     const CommandId id{++logic_->commands};
-    valve.send(id, payload, std::min(issued, now()));
+    const Label label = label_to_send(payload.label, logic_->flows.labels().of(flow), directory().instruments, flow);
+    valve.send(id, {payload, label}, std::min(issued, now()));
     logic_->flows.review(valve);
     if (valve.outran_checkpoint()) logic_->checkpoints.send();
     return id;

@@ -15,6 +15,7 @@ void FlowTable::set_directory(const Directory& directory) {
     around_.roster.set_directory(directory);
     around_.gateways.set_quorum(around_.now, Quorum(directory));
     around_.others.set_quorum(around_.gateways.quorum());
+    labels_ = FlowLabels(directory);
     valves_.clear();
     for (Slot& slot : slots_) slot.listed = false;
     for (const FlowEntry& entry : directory.flows) list(entry.spec);

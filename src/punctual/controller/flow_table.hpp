@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "punctual/controller/delivery/valve_flow.hpp"
+#include "punctual/core/flow_labels.hpp"
 
 namespace punctual::control {
 
@@ -22,6 +23,7 @@ public:
     [[nodiscard]] Flow* find(FlowId flow) const;
     [[nodiscard]] ValveFlow* find_valve(FlowId flow) const;
     [[nodiscard]] const std::vector<ValveFlow*>& valves() const { return valves_; }
+    [[nodiscard]] const FlowLabels& labels() const { return labels_; }
 
     /// Starts to load these flows' state into the cache. It is only a hint.
     void prefetch(const std::vector<Arrival>& arrivals) const;
@@ -67,6 +69,7 @@ private:
     Surroundings& around_;
     std::vector<Slot> slots_;  ///< By number.
     std::vector<ValveFlow*> valves_;
+    FlowLabels labels_;
     /// By flow, and by whether it has a state: a gateway's own note of the serials in use has none.
     std::map<std::pair<FlowId, bool>, wire::Checkpoint> unlisted_;
     wire::CheckpointLoss loss_;  ///< The last.

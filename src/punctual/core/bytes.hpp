@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <span>
 
+#include "punctual/core/label.hpp"
+
 namespace punctual {
 
 using ByteView = std::span<const std::uint8_t>;
@@ -15,8 +17,18 @@ using Bytes = boost::container::static_vector<std::uint8_t, capacity>;
 inline constexpr std::size_t min_payload_bytes = 4;
 inline constexpr std::size_t max_payload_bytes = 64;
 
-/// What an application sends: opaque to everything that carries it.
-using Payload = Bytes<max_payload_bytes>;
+using PayloadBytes = Bytes<max_payload_bytes>;
+
+/// What an application sends: bytes that are opaque to everything that carries them, and what they mean.
+/// Two payloads compare by their bytes alone.
+struct Payload : PayloadBytes {
+    using PayloadBytes::PayloadBytes;
+    Payload() = default;
+    // NOLINTNEXTLINE(google-explicit-constructor): bare bytes are a payload.
+    Payload(const PayloadBytes& bytes, const Label& its_label = {}) : PayloadBytes(bytes), label(its_label) {}
+
+    Label label;
+};
 
 template <class Container>
 ByteView view(const Container& bytes) {

@@ -146,6 +146,17 @@ struct ChannelList {
     bool operator==(const ChannelList&) const = default;
 };
 
+/// A flow's row as it stood before its first change under a release that labels payloads. Whatever an earlier release
+/// stored is from before that change, and is read by this.
+struct UnlabelledPast {
+    FlowId flow{};
+    UtcTime last_revision;  ///< Names a `FormatRevision` by its `since`.
+    ValueRange range;
+
+    bool operator==(const UnlabelledPast&) const = default;
+    static auto fields(auto& self) { return std::tie(self.flow, self.last_revision, self.range); }
+};
+
 /// The lists of devices and flows: all that gateways and controllers know of a plant.
 /// Addresses and flow numbers are small, but may have gaps and need not follow the order of the lists.
 struct Directory {
@@ -157,6 +168,7 @@ struct Directory {
     Membership membership;
     ChannelList band;
     Instruments instruments;
+    std::vector<UnlabelledPast> unlabelled;  ///< By flow. Of those whose values, units or limits have changed.
 
     bool operator==(const Directory&) const = default;
 };

@@ -2,7 +2,40 @@
 
 #include <algorithm>
 
+#include "punctual/core/crypto.hpp"
+#include "punctual/core/names.hpp"
+
 namespace punctual {
+
+// Stored rows hold the result, so it must never change.
+Meaning meaning_of(std::span<const Variable> variables) {
+    const auto spelt = [](std::span<const Variable> all) {
+        std::vector<std::uint8_t> bytes;
+        for (const auto& [name, type, units] : all) {
+            put_uint(bytes, number(type), 1);
+            for (const std::string& text : {folded(name), units}) {
+                put_uint(bytes, text.size(), 2);
+                bytes.insert(bytes.end(), text.begin(), text.end());
+            }
+        }
+        return bytes;
+    };
+    const std::vector<std::uint8_t> bytes = spelt(variables);
+    if (bytes == spelt(Instrument{}.variables)) return Meaning::bare_float;
+    return Meaning{std::max(CmacKey(Key{}).tag(bytes), Tag{number(Meaning::bare_float) + 1})};
+}
+
+std::span<const FormatRevision> revisions_of(const Instruments& instruments, FlowId flow) {
+    return {std::ranges::lower_bound(instruments.revisions, flow, {}, &FormatRevision::flow),
+            std::ranges::upper_bound(instruments.revisions, flow, {}, &FormatRevision::flow)};
+}
+
+Label label_to_send(const Label& packed, const Label& present, const Instruments& instruments, FlowId flow) {
+    if (packed.meaning == present.meaning || packed.meaning == Meaning::unstated) return present;
+    const auto was_packed_for = [&](const FormatRevision& old) { return meaning_of(old.variables) == packed.meaning; };
+    if (std::ranges::none_of(revisions_of(instruments, flow), was_packed_for)) return present;
+    return {.meaning = packed.meaning, .outdated = true};
+}
 
 Instrument Instruments::of(FlowId flow) const {
     const auto found = std::ranges::find(listed, flow, &Instrument::flow);

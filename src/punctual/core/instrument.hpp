@@ -1,12 +1,14 @@
 #pragma once
 
+#include <span>
 #include <string>
 #include <tuple>
 #include <vector>
 
 #include "punctual/core/flow.hpp"
+#include "punctual/core/label.hpp"
 
-// What flows.csv says of a flow's payload. Gateways only pass it on; punctual/values/ gives it meaning.
+// What flows.csv says of a flow's payload. Gateways need only its `Meaning`; punctual/values/ packs and unpacks.
 namespace punctual {
 
 enum class ValueType : std::uint8_t { float32, float64, boolean, int8, uint8, int16, uint16, int32, uint32 };
@@ -21,6 +23,9 @@ struct Variable {
     static auto fields(auto& self) { return std::tie(self.name, self.type, self.units); }
 };
 
+/// The letter case of names does not count, since nothing tells names apart by it. That of units does, as in mW and MW.
+Meaning meaning_of(std::span<const Variable> variables);
+
 struct Instrument {
     FlowId flow{};
     std::vector<Variable> variables{Variable{}};
@@ -34,10 +39,10 @@ struct Instrument {
     }
 };
 
-/// What a flow's payloads have held from some time on. History is read by these.
+/// What a flow's payloads have held from some time on. History finds a payload's among these by its label.
 struct FormatRevision {
     FlowId flow{};
-    UtcTime since;
+    UtcTime since;  ///< By the clock of whoever made it, but later than the one before. Only their order is trusted.
     std::uint8_t payload_bytes = 0;
     std::vector<Variable> variables;
 
@@ -60,6 +65,13 @@ struct Instruments {
     bool operator==(const Instruments&) const = default;
     static auto fields(auto& self) { return std::tie(self.listed, self.revisions); }
 };
+
+/// The oldest first.
+std::span<const FormatRevision> revisions_of(const Instruments& instruments, FlowId flow);
+
+/// The label under which an application's payload is sent. If it was `packed` for an earlier row of the same flow, it
+/// keeps that meaning. Bare bytes get the `present` label, and so do those of another flow.
+Label label_to_send(const Label& packed, const Label& present, const Instruments& instruments, FlowId flow);
 
 /// How long a valve waits for a command, unless its row says. Two commands in a row may be lost.
 inline Duration default_watchdog(const FlowSpec& flow) { return 3 * flow.period + flow.deadline; }

@@ -183,6 +183,8 @@ void inherit(Directory& next, const Directory& before) {
     add_departures(past.departures, before.past.departures);
     next.past = std::move(past);
     next.instruments.add_revisions(before.instruments.revisions);
+    next.unlabelled.insert(next.unlabelled.begin(), before.unlabelled.begin(), before.unlabelled.end());
+    keep_removed(next.unlabelled, {}, &UnlabelledPast::flow);
 }
 
 std::string merge(Directory& all, Directory other) {

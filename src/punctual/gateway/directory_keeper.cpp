@@ -34,7 +34,8 @@ wire::DirectoryStamp stamp_of(const Directory& directory) {
     if (directory.version <= 1) return {directory.version, 0};
     const Directory lists = lists_of(directory);
     Buffer bytes = encoded(lists);
-    // Stores hold stamps, so lists that 0.2.0 could have had keep the checksum that they had there.
+    // Stores hold stamps, so lists keep the checksum that they had in earlier releases.
+    bytes.resize(bytes.size() - encoded(lists.unlabelled).size());
     if (lists.membership == Membership{} && lists.band == ChannelList{})
         bytes.resize(bytes.size() - encoded(lists.membership).size() - encoded(lists.band).size());
     return {directory.version, checksum(bytes)};

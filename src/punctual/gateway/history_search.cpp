@@ -89,9 +89,9 @@ void HistorySearch::take(const BatchLog::Extent& extent, const std::vector<wire:
             const auto [lowest, highest] = range.value_or(std::pair{row.serial, row.serial});
             range = {std::min(lowest, row.serial), std::max(highest, row.serial)};
             if (row.serial < request.from_serial) return;
-            add_once(rows_, wire::HistoryRow{row.flow, row.kind, row.serial, at, row.uncertainty,
-                                             Payload(row.payload.begin(), row.payload.end()), row.code,
-                                             std::string(row.text.begin(), row.text.end())});
+            add_once(rows_,
+                     wire::HistoryRow{row.flow, row.kind, row.serial, at, row.uncertainty, row.labelled_payload(),
+                                      row.code, std::string(row.text.begin(), row.text.end())});
             if (rows_.size() > request.limit) {
                 rows_.erase(std::prev(rows_.end()));
                 reply_.more = true;

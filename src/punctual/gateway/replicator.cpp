@@ -52,9 +52,15 @@ void Replicator::seal(Instant now) {
         const Arrival& arrival = gathered_[i];
         // A slow link between a host and its radio ages a message by more than the mesh can tell.
         const Duration uncertainty = std::max(arrival.uncertainty, heard_at_[i] - arrival.sent_after);
-        encode(rows_, BatchRow{arrival.flow, wire::RowKind::arrival, arrival.serial, times.to - earliest(arrival),
-                               uncertainty + 2 * clock_.error(), view(arrival.payload),
-                               clock_.stepped_near(arrival.sent_after) ? wire::after_clock_step : std::uint8_t{0}});
+        put_row(rows_, BatchRow{arrival.flow,
+                                wire::RowKind::arrival,
+                                arrival.serial,
+                                times.to - earliest(arrival),
+                                uncertainty + 2 * clock_.error(),
+                                view(arrival.payload),
+                                clock_.stepped_near(arrival.sent_after) ? wire::after_clock_step : std::uint8_t{0},
+                                {},
+                                arrival.payload.label});
     }
     launch(now, times).arrivals.swap(gathered_);
     heard_at_.clear();
@@ -65,12 +71,12 @@ void Replicator::seal(Instant now) {
 void Replicator::add(Instant now, const std::vector<wire::HistoryRow>& rows, const Writer& writer) {
     if (rows.empty()) return on_safe_(now, {}, writer);
     wire::TimeSpan times{UtcTime::max(), UtcTime::min()};
-    for (const wire::HistoryRow& row : rows) times = times.joined({row.at, row.at});
+    for (const wire::HistoryRow& row : rows) times = times.joined({row.at, row.at + row.uncertainty});
     rows_.clear();
     for (const wire::HistoryRow& row : rows) {
         const Buffer text(row.text.begin(), row.text.end());
-        encode(rows_, BatchRow{row.flow, row.kind, row.serial, times.to - row.at, row.uncertainty, view(row.payload),
-                               row.code, text});
+        put_row(rows_, BatchRow{row.flow, row.kind, row.serial, times.to - row.at, row.uncertainty, view(row.payload),
+                                row.code, text, row.payload.label});
     }
     launch(now, times).writer = writer;
 }

@@ -10,7 +10,7 @@
 namespace punctual {
 
 /// The first byte of every entry and note that is written. Those of earlier versions are read as they are.
-inline constexpr std::uint8_t store_version = 3;
+inline constexpr std::uint8_t store_version = 4;
 
 /// One row of a batch. Its views point into whatever it was made from.
 struct BatchRow {
@@ -22,8 +22,10 @@ struct BatchRow {
     ByteView payload;
     std::uint8_t code = 0;
     ByteView text;
+    Label label;  ///< Of the payload. Not among the `fields`, which are all that rows of formats 1 to 3 have.
 
     [[nodiscard]] UtcTime at(const wire::Batch& batch) const { return batch.times.to - before_end; }
+    [[nodiscard]] Payload labelled_payload() const { return {PayloadBytes(payload.begin(), payload.end()), label}; }
     static auto fields(auto& self) {
         return std::tie(self.flow, self.kind, self.serial, self.before_end, self.uncertainty, self.payload, self.code,
                         self.text);
@@ -40,10 +42,15 @@ void for_each_encoded(ByteView bytes, auto&& visit) {
     }
 }
 
+void put_row(Buffer& rows, const BatchRow& row);
+BatchRow take_row(codec::Decoder& decoder);
+
+/// Stops at the first row that is malformed.
 void for_each_row(const wire::Batch& batch, auto&& visit) {
-    for_each_encoded<BatchRow>(batch.rows, [&](const BatchRow& row) {
-        if (row.payload.size() <= max_payload_bytes) visit(row);
-    });
+    for (codec::Decoder decoder(batch.rows); !decoder.at_end();) {
+        const BatchRow row = take_row(decoder);
+        if (decoder.ok() && row.payload.size() <= max_payload_bytes) visit(row);
+    }
 }
 
 std::uint32_t checksum(ByteView bytes);

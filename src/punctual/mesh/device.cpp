@@ -19,6 +19,7 @@ public:
           carrier_(make_carrier(now, {config.station, config.keys, radio, blocks_, *this, drops})),
           keys_({config.keys.device, config.former_key}),
           flow_name_(config.flow_name),
+ meaning_(config.meaning),
           random_(config.station.random_seed, number(broadcast)),
           flash_(boot_counter),
           drops_(drops),
@@ -41,10 +42,10 @@ public:
                                  random_,   drops_, last_heard_, clock_ppm_, &keys_};
         if (flow.direction == Direction::up) {
             close_valve(now, flow.id);
-            open_end(sources_[flow.id], now, flow, blocks_.first() * serial_block, context, listener_);
+            open_end(sources_, now, flow, blocks_.first() * serial_block, context, listener_);
         } else {
             close_source(now, flow.id);
-            open_end(valves_[flow.id], now, flow, started_, context, listener_, clock_);
+            open_end(valves_, now, flow, started_, context, listener_, clock_);
         }
         carrier_->set_flow(now, flow, true);
     }
@@ -54,10 +55,16 @@ public:
         close_valve(now, flow);
     }
 
-    void send(Instant now, FlowId flow, const Payload& payload) {
+    void remove(Instant now, FlowId flow) {
+        close(now, flow);
+        if (const auto valve = valves_.find(flow); valve != valves_.end()) valve->second.end.hasten_watchdog(now);
+    }
+
+    void send(Instant now, FlowId flow, Payload payload) {
         const auto source = sources_.find(flow);
         if (source != sources_.end() && source->second.open) {
-            source->second.end->send(now, payload);
+            if (payload.label.meaning == Meaning::unstated) payload.label.meaning = meaning_(flow);
+            source->second.end.send(now, payload);
         } else {
             drops_.on_drop(flow, DropReason::no_route);
         }
@@ -66,24 +73,30 @@ public:
     void run(Instant now) {
         // The application may call back in from a valve's hand-over; the call that is under way covers that.
         if (std::exchange(running_, true)) return;
-        // It may throw, too.
+        // It may throw, too. What is then left undone is due at once.
+        wakeup_ = now;
         BOOST_SCOPE_EXIT_ALL(this) { running_ = false; };
         const bool warned = std::exchange(warns_, carrier_->warns_of_way_up(now));
         if (warns_ && !warned) {
             for (auto& [flow, slot] : sources_) {
-                if (slot.open) slot.end->on_bad_hop(now);
+                if (slot.open) slot.end.on_bad_hop(now);
             }
         }
         const auto is_open = [](const auto& entry) { return entry.second.open; };
         // An open flow shows the key with its own messages.
         if (keys_.review(now) && std::ranges::none_of(sources_, is_open) && std::ranges::none_of(valves_, is_open))
             carrier_->show_key(now);
-        wake(valves_, now);
-        wake(sources_, now);
+        for (auto& [flow, slot] : valves_) slot.end.on_wakeup(now);
+        for (auto& [flow, slot] : sources_) {
+            if (slot.open) slot.end.on_wakeup(now);
+        }
         call_roll(now);
         carrier_->on_wakeup(now);
-        wakeup_ =
-            std::min({carrier_->next_wakeup(), keys_.next_review(), first_wakeup(valves_), first_wakeup(sources_)});
+        wakeup_ = std::min(carrier_->next_wakeup(), keys_.next_review());
+        for (const auto& [flow, slot] : valves_) wakeup_ = std::min(wakeup_, slot.end.next_wakeup());
+        for (const auto& [flow, slot] : sources_) {
+            if (slot.open) wakeup_ = std::min(wakeup_, slot.end.next_wakeup());
+        }
     }
 
     void on_window_failed(Instant now, std::size_t radio, const WindowFailure& failure) {
@@ -104,8 +117,11 @@ private:
     /// A closed flow's end is kept, so that its serials go on rising if it opens again.
     template <class End>
     struct Slot {
+        template <class... Rest>
+        Slot(Instant now, const FlowSpec& flow, Rest&&... rest) : end(now, flow, std::forward<Rest>(rest)...) {}
+
         bool open = false;
-        std::optional<End> end;
+        End end;
     };
     template <class End>
     using Slots = std::map<FlowId, Slot<End>>;
@@ -113,25 +129,25 @@ private:
     void on_command(Instant now, const Message& command) override {
         const auto valve = valves_.find(command.flow);
         if (valve == valves_.end() || !valve->second.open) return drops_.on_drop(command.flow, DropReason::no_route);
-        valve->second.end->on_command(now, command);
+        valve->second.end.on_command(now, command, meaning_(command.flow));
     }
 
     bool on_grant(Instant now, const Grant& grant) override {
         const auto source = sources_.find(grant.flow);
-        if (source != sources_.end()) source->second.end->on_grant(now, grant);
+        if (source != sources_.end()) source->second.end.on_grant(now, grant);
         const auto valve = valves_.find(grant.flow);
-        if (valve != valves_.end()) valve->second.end->on_grant(now);
+        if (valve != valves_.end()) valve->second.end.on_grant(now);
         return source != sources_.end() || valve != valves_.end();
     }
 
     void on_own_key_used(Instant now) override { keys_.on_used_by_gateway(now); }
 
     void call_roll(Instant now) {
-        const auto wants = [&](const auto& entry) { return entry.second.open && entry.second.end->wants_roll(now); };
+        const auto wants = [&](const auto& entry) { return entry.second.open && entry.second.end.wants_roll(now); };
         if (std::ranges::none_of(sources_, wants)) return;
         RollCall roll;
         for (auto& [flow, slot] : sources_) {
-            if (slot.open) slot.end->answer(now, roll);
+            if (slot.open) slot.end.answer(now, roll);
         }
         roll.send(now);
     }
@@ -139,36 +155,21 @@ private:
     void close_source(Instant now, FlowId flow) {
         const auto source = sources_.find(flow);
         if (source == sources_.end() || !std::exchange(source->second.open, false)) return;
-        carrier_->set_flow(now, source->second.end->flow(), false);
+        carrier_->set_flow(now, source->second.end.flow(), false);
     }
 
     void close_valve(Instant now, FlowId flow) {
         const auto valve = valves_.find(flow);
         if (valve == valves_.end() || !std::exchange(valve->second.open, false)) return;
-        valve->second.end->close(now);
-        carrier_->set_flow(now, valve->second.end->flow(), false);
+        valve->second.end.close(now);
+        carrier_->set_flow(now, valve->second.end.flow(), false);
     }
 
     template <class End, class... Rest>
-    static void open_end(Slot<End>& slot, Instant now, const FlowSpec& flow, Rest&&... rest) {
-        slot.end ? slot.end->change(now, flow) : void(slot.end.emplace(now, flow, std::forward<Rest>(rest)...));
-        slot.open = true;
-    }
-
-    template <class End>
-    static void wake(Slots<End>& slots, Instant now) {
-        for (auto& [flow, slot] : slots) {
-            if (slot.open) slot.end->on_wakeup(now);
-        }
-    }
-
-    template <class End>
-    static Instant first_wakeup(const Slots<End>& slots) {
-        Instant first = never;
-        for (const auto& [flow, slot] : slots) {
-            if (slot.open) first = std::min(first, slot.end->next_wakeup());
-        }
-        return first;
+    static void open_end(Slots<End>& slots, Instant now, const FlowSpec& flow, Rest&&... rest) {
+        const auto [found, is_new] = slots.try_emplace(flow.id, now, flow, std::forward<Rest>(rest)...);
+        if (!is_new) found->second.end.change(now, flow);
+        found->second.open = true;
     }
 
     Blocks blocks_;
@@ -176,6 +177,7 @@ private:
     std::unique_ptr<Carrier> carrier_;
     OwnKeys keys_;
     std::function<std::string(FlowId)> flow_name_;
+    std::function<Meaning(FlowId)> meaning_;
     Random random_;
     Instant last_heard_ = Instant::min();
     BootCounter& flash_;
@@ -205,6 +207,11 @@ void Device::open(Instant now, const FlowSpec& flow) {
 
 void Device::close(Instant now, FlowId flow) {
     logic_->close(now, flow);
+    logic_->run(now);
+}
+
+void Device::remove(Instant now, FlowId flow) {
+    logic_->remove(now, flow);
     logic_->run(now);
 }
 

@@ -55,12 +55,16 @@ public:
         }
         sink_.note_serial(id, serial);
         // The clocks that count its life down may all run slow.
-        const Duration life = scaled(std::min(expires - now, longest_life), 1 - 2e-6 * clock_ppm_);
+        const Duration life =
+            scaled(std::min(expires - now, life_of(Kind::command, flow->spec)), 1 - 2e-6 * clock_ppm_);
         const Grant grant = grants_.grant(id);
         const bool spare = grant.spare && !handling.promised;
-        Message command = make_message(spare ? Kind::spare_command : Kind::command, flow->spec, serial, payload,
-                                       now + life, flow->key);
+        // Clients of 0.3.0 state none.
+        const Label label = payload.label.meaning != Meaning::unstated ? payload.label : flow->label;
+        Message command = make_message(spare ? Kind::spare_command : Kind::command, flow->spec, serial,
+                                       {payload, label}, now + life, flow->key);
         command.whole_serial = handling.in_doubt;
+        command.unvouched = handling.in_doubt && handling.cut_off;
         command.unanswered = handling.in_doubt && !handling.answers;
         // A flow on trial gets air, but after the promised ones of its priority.
         if (!handling.promised && command.priority < lowest_priority) ++command.priority;

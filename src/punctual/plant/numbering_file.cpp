@@ -41,6 +41,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Variable, name, type, units)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Instrument, flow, variables, description, watchdog, fail_safe)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FormatRevision, flow, since, payload_bytes, variables)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Instruments, listed, revisions)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UnlabelledPast, flow, last_revision, range)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChannelList, channels, changes, earlier)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HardwareCount, count, listed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FlowOwner, device, direction)
@@ -48,8 +49,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Numbering, directory, addresses, flows, loops
 
 namespace {
 
-/// 3 has no `membership`, `band` or `instruments`.
-constexpr int format_version = 4;
+/// 3 has no `membership`, `band` or `instruments`, and 4 no `unlabelled`.
+constexpr int format_version = 5;
 
 void upgrade_from_2(nlohmann::json& json) {
     // Files of the first release have none.
@@ -93,6 +94,7 @@ std::string to_text(const Numbering& numbering) {
     }
     if (numbering.directory.instruments != Instruments{}) json["instruments"] = numbering.directory.instruments;
     if (const ChannelList& band = numbering.directory.band; band.changes > 0) json["band"] = band;
+    if (!numbering.directory.unlabelled.empty()) json["unlabelled"] = numbering.directory.unlabelled;
     try {
         return json.dump();
     } catch (const nlohmann::json::type_error&) {
@@ -110,7 +112,7 @@ Numbering parse_numbering(std::string_view text, const std::string& source) {
         if (json.contains("in_hex"))
             json = with_texts(json["in_hex"], [](const std::string& each) { return boost::algorithm::unhex(each); });
         if (json.at("format") == 2) upgrade_from_2(json);
-        if (json.at("format") == 3) json["format"] = format_version;
+        if (json.at("format") == 3 || json.at("format") == 4) json["format"] = format_version;
         if (json.at("format") != format_version) {
             throw BadInput(fmt::format("{}: has format {}, but this version of Punctual reads format {}", source,
                                        json.at("format").dump(), format_version));
@@ -125,6 +127,7 @@ Numbering parse_numbering(std::string_view text, const std::string& source) {
             if (found->contains("change")) membership.change = found->at("change").get<GatewayChange>();
         }
         if (json.contains("instruments")) json["instruments"].get_to(numbering.directory.instruments);
+        if (json.contains("unlabelled")) json["unlabelled"].get_to(numbering.directory.unlabelled);
         if (json.contains("band")) json["band"].get_to(numbering.directory.band);
     } catch (const nlohmann::json::exception& error) {
         throw BadInput(fmt::format("{}: the plant's numbering is damaged: {}", source, error.what()));

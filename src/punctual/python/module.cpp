@@ -204,7 +204,7 @@ py::tuple history(Session& session, const std::string& name, RowKind kind, std::
     std::future<History> coming = ask(session, [&](Connection& to) {
         query.flow = to.plant.flow(name);
         listed = to.listed(query.flow);
-        formats.emplace(listed->format, to.plant.directory().instruments);
+        formats.emplace(to.plant.directory(), query.flow);
         const auto answer = std::make_shared<std::promise<History>>();
         to.plant.history(query, [answer](History found) { answer->set_value(std::move(found)); });
         return answer->get_future();

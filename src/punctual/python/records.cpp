@@ -117,8 +117,7 @@ py::list to_python(const std::vector<HistoryRow>& rows, const std::string& flow,
                 record("StoredStatus")(flow_name, time, name(static_cast<FlowState>(row.code)), text(row.text)));
             continue;
         }
-        const PayloadFormat format = formats.at(row.at, row.payload.size());
-        const Values values = format.unpack(row.payload);
+        const auto [format, values, is_certain] = formats.unpack(row.payload);
         const py::tuple fields =
             py::make_tuple(flow_name, row.serial, time, seconds(row.uncertainty), bytes(row.payload),
                            first(format, values.numbers), by_name(format, values.numbers), values.fault);

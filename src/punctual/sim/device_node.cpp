@@ -6,13 +6,15 @@
 
 namespace punctual::sim {
 
-DeviceNode::DeviceNode(World& world, std::size_t index) : Station(world, index) {
+DeviceNode::DeviceNode(World& world, std::size_t index)
+    : Station(world, index), values_from_(world.options.devices_lists) {
     label_wakeups(index);
     boot_counter().write(world.options.boot_count);
 }
 
 void DeviceNode::start() {
-    program_ = world().options.device_program(now(), world().setting(clock()), entry().address);
+    const Directory& lists = world().options.devices_lists ? *world().options.devices_lists : world().plant.directory;
+    program_ = world().options.device_program(now(), world().setting(clock(), lists), entry().address);
     DeviceConfig config{next_config(), derive_keys(world().plant_key, entry().address, entry().hardware)};
     config.keys.device = own_keys().sealing;
     config.former_key = own_keys().other;
@@ -21,7 +23,21 @@ void DeviceNode::start() {
         const auto found = std::ranges::find(flows, id, [](const FlowEntry& flow) { return flow.spec.id; });
         return found != flows.end() ? found->name : "";
     };
+    meanings_.clear();
+    config.meaning = [this](FlowId flow) { return meaning(flow); };
     device_.emplace(now(), config, *start_radios().front(), boot_counter(), *program_, world().drops);
+}
+
+Meaning DeviceNode::meaning(FlowId flow) {
+    Meaning& known = meanings_[flow];
+    if (known == Meaning::unstated)
+        known = meaning_of((values_from_ ? values_from_ : world().directory)->instruments.of(flow).variables);
+    return known;
+}
+
+void DeviceNode::give_values(std::shared_ptr<const Directory> lists) {
+    values_from_ = std::move(lists);
+    meanings_.clear();
 }
 
 KeyPair DeviceNode::own_keys() {

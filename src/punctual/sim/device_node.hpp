@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "punctual/sim/station.hpp"
@@ -19,9 +20,12 @@ public:
     }
     /// Writes its setup file, as `punctual renew` does.
     void give_keys(const PlantKeys& keys);
+    /// Gives it a file with the values and units of these lists, which it keeps whatever the plant is given later.
+    void give_values(std::shared_ptr<const Directory> lists);
 
 private:
     KeyPair own_keys();
+    Meaning meaning(FlowId flow);
     RadioHost& host() override { return *device_; }
     void start() override;
     void stop() override;
@@ -31,6 +35,8 @@ private:
     std::unique_ptr<DeviceProgram> program_;
     std::optional<Device> device_;
     PlantKeys keys_;
+    std::shared_ptr<const Directory> values_from_;  ///< If null, it takes the plant's lists at each start.
+    std::map<FlowId, Meaning> meanings_;            ///< Those that have been worked out.
 };
 
 }  // namespace punctual::sim

@@ -29,6 +29,8 @@ struct Options {
     DeviceIndexes spare_gateways;
     /// If there are any, the nodes' setups have just these of the plant's channels. The lists may bring others.
     std::vector<Channel> first_channels;
+    /// If set, devices have files of these earlier lists. They must have the plant's flows, at their periods and sizes.
+    std::shared_ptr<const Directory> devices_lists;
 
     std::vector<Tap*> taps;
     /// These get the applications' rows and the nodes' drops as they happen, besides the report.

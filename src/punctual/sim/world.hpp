@@ -26,7 +26,10 @@ struct World {
     std::vector<DeviceEntry> devices = plant.directory.devices;
 
     [[nodiscard]] ApplicationSetting setting(const DriftingClock& clock) const {
-        return {plant.directory, scenario, scenario.seed, clock, rows};
+        return setting(clock, plant.directory);
+    }
+    [[nodiscard]] ApplicationSetting setting(const DriftingClock& clock, const Directory& lists) const {
+        return {lists, scenario, scenario.seed, clock, rows};
     }
 };
 

@@ -70,6 +70,11 @@ std::string describe(const Trial& trial) {
         lines += fmt::format("  {}: <{:g} ms, {}> every {:g} ms ({:g} at least), priority {}, {} bytes {}\n", flow,
                              to_ms(spec.deadline), spec.q, to_ms(spec.period), to_ms(spec.min_period), spec.priority,
                              spec.payload_bytes, loop);
+        if (!trial.options.devices_lists) continue;
+        const FlowSpec& old = trial.options.devices_lists->flows[number(spec.id)].spec;
+        const std::string units = trial.options.devices_lists->instruments.of(spec.id).variables[0].units;
+        if (old != spec || !units.empty())
+            lines += fmt::format("    its device's file has <{:g} ms, {}> {}\n", to_ms(old.deadline), old.q, units);
     }
     std::multimap<std::pair<Duration, Duration>, std::string> faults;
     for (const Event& event : trial.scenario.events) {

@@ -7,6 +7,7 @@
 #include "punctual/sim/gateway_node.hpp"
 #include "punctual/swarm/hardships.hpp"
 #include "punctual/swarm/lost_pasts.hpp"
+#include "punctual/swarm/old_files.hpp"
 #include "punctual/swarm/upheavals.hpp"
 
 namespace punctual::swarm {
@@ -267,6 +268,8 @@ Trial draw_trial(std::uint64_t seed) {
     draw_lost_pasts(own_dice, trial);
     Dice stores_dice(mix(seed, "upheavals"));
     if (stores_dice.chance(0.4)) draw_upheavals(stores_dice, trial);
+    Dice files_dice(mix(seed, "old files"));
+    if (seed >= first_seed_with_old_files && files_dice.chance(0.3)) draw_old_files(files_dice, trial);
     return trial;
 }
 

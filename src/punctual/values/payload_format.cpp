@@ -6,7 +6,6 @@
 #include <stdexcept>
 
 #include "punctual/core/names.hpp"
-#include "punctual/values/revisions.hpp"
 
 namespace punctual {
 namespace {
@@ -23,6 +22,17 @@ void require_one_each(std::span<const Variable> variables, std::size_t given) {
                                             variables.size() == 1 ? "" : "s", to_text(variables), given));
 }
 
+/// Empty if the value is in the range.
+std::string beyond(const ValueRange& range, ValueType type, double value) {
+    // The limits are kept as floats, and 0.1 as a float is over 0.1 as a double.
+    const auto limit = [&](float kept) {
+        return type == ValueType::float64 ? shortest_decimal(ValueType::float32, kept) : kept;
+    };
+    if (range.min != ValueRange{}.min && value < limit(range.min)) return "is under its min of " + range.min_text();
+    if (range.max != ValueRange{}.max && value > limit(range.max)) return "is over its max of " + range.max_text();
+    return {};
+}
+
 }  // namespace
 
 double shortest_decimal(ValueType type, double value) {
@@ -37,7 +47,8 @@ std::string value_text(ValueType type, double value) {
 
 PayloadFormat::PayloadFormat(const FlowSpec& flow, Instrument instrument, ValueRange range,
                              std::span<const FormatRevision> revisions)
-    : flow_(flow), instrument_(std::move(instrument)), range_(range) {
+    : flow_(flow), instrument_(std::move(instrument)), range_(range), label_{meaning_of(variables())} {
+    if (range != ValueRange{}) label_.limits = range;
     for (const FormatRevision& revision : revisions)
         readable_sizes_[revision.payload_bytes] = same_layout(revision.variables, variables());
 }
@@ -63,6 +74,7 @@ Payload PayloadFormat::pack(const std::vector<double>& numbers, std::uint8_t sta
         throw std::invalid_argument(
             fmt::format("{} bytes have no room for the values and status", flow_.payload_bytes));
     Payload payload(flow_.payload_bytes, 0);
+    payload.label = label_;
     std::size_t offset = 0;
     for (std::size_t i = 0; i < numbers.size(); ++i) {
         const TypeTraits& traits = traits_of(variables()[i].type);
@@ -105,18 +117,22 @@ Values PayloadFormat::unpack(const Payload& payload) const {
     // A size that no revision has may be from a device that has its new file before this client has the new lists.
     const auto known = readable_sizes_.find(payload.size());
     const bool readable = payload.size() == flow_.payload_bytes || (known != readable_sizes_.end() && known->second);
-    if (!readable || payload.size() < bytes_of(variables()))
-        return {.fault = "it was packed for another row of flows.csv: give the device its new file"};
+    const Label& label = payload.label;
+    constexpr const char* another_row = "it was packed for another row of flows.csv: give the device its new file";
+    if (!readable || payload.size() < bytes_of(variables()) ||
+        (label.meaning != Meaning::unstated && label.meaning != label_.meaning))
+        return {.fault = another_row};
     Values values;
     std::size_t offset = 0;
     for (std::size_t i = 0; i < variables().size(); ++i) {
         const TypeTraits& traits = traits_of(variables()[i].type);
         values.numbers.push_back(traits.load(&payload[offset]));
         offset += traits.bytes;
-        if (values.fault.empty()) values.fault = fault_of(i, values.numbers[i]);
+        if (values.fault.empty()) values.fault = fault_of(i, values.numbers[i], label);
     }
     if (offset < payload.size()) values.status = payload[offset];
     if (values.status != 0) values.fault = fmt::format("its status is {}, and only 0 is good", values.status);
+    if (label.outdated) values.fault = another_row;
     return values;
 }
 
@@ -125,19 +141,11 @@ std::string PayloadFormat::refusal(const Payload& command) const {
     return !values.numbers.empty() && is_one_float(variables()) && range_ == ValueRange{} ? "" : values.fault;
 }
 
-std::string PayloadFormat::fault_of(std::size_t place, double value) const {
+std::string PayloadFormat::fault_of(std::size_t place, double value, const Label& label) const {
     const ValueType type = variables()[place].type;
     std::string why = misfit(type, value);
-    if (why.empty() && place == 0) {
-        // The limits are kept as floats, and 0.1 as a float is over 0.1 as a double.
-        const auto limit = [&](float kept) {
-            return type == ValueType::float64 ? shortest_decimal(ValueType::float32, kept) : kept;
-        };
-        if (range_.min != ValueRange{}.min && value < limit(range_.min))
-            why = "is under its min of " + range_.min_text();
-        if (range_.max != ValueRange{}.max && value > limit(range_.max))
-            why = "is over its max of " + range_.max_text();
-    }
+    if (why.empty() && place == 0) why = beyond(range_, type, value);
+    if (why.empty() && place == 0 && label.limits) why = beyond(*label.limits, type, value);
     return why.empty() ? why : named(place, fmt::format("{} {}", value_text(type, value), why));
 }
 

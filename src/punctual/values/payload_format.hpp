@@ -30,6 +30,8 @@ public:
     [[nodiscard]] const std::vector<Variable>& variables() const { return instrument_.variables; }
     /// The row's `min` and `max`, which are those of the first value.
     [[nodiscard]] const ValueRange& range() const { return range_; }
+    /// What `pack` puts on a payload.
+    [[nodiscard]] const Label& label() const { return label_; }
     /// A variable's place among `Values::numbers`, whatever its letter case. Throws std::invalid_argument.
     [[nodiscard]] std::size_t place_of(std::string_view name) const;
     [[nodiscard]] Duration watchdog() const;
@@ -42,7 +44,8 @@ public:
     [[nodiscard]] Payload command(const std::vector<double>& numbers) const;
     /// From words such as `42.5`, `true` or `speed=3`. Throws std::invalid_argument unless each variable has one.
     [[nodiscard]] std::vector<double> parse(std::span<const std::string> words) const;
-    /// Takes any bytes.
+    /// Takes any bytes. If their label has another meaning they give no numbers. The limits of the label count, as do
+    /// the format's own.
     [[nodiscard]] Values unpack(const Payload& payload) const;
     /// Why these bytes are no command for the flow. Empty if they are. One float without limits may be any bytes.
     [[nodiscard]] std::string refusal(const Payload& command) const;
@@ -52,12 +55,13 @@ public:
     bool operator==(const PayloadFormat&) const = default;
 
 private:
-    [[nodiscard]] std::string fault_of(std::size_t place, double value) const;
+    [[nodiscard]] std::string fault_of(std::size_t place, double value, const Label& label) const;
     [[nodiscard]] std::string named(std::size_t place, const std::string& words) const;
 
     FlowSpec flow_;
     Instrument instrument_;
     ValueRange range_;
+    Label label_{Meaning::bare_float};
     std::map<std::size_t, bool> readable_sizes_;  ///< For each size that the flow has had.
 };
 

@@ -5,9 +5,6 @@
 namespace punctual {
 namespace {
 
-/// The most that the clock of the machine which made a change is taken to be ahead of the gateways'.
-constexpr Duration clock_error = 24h;
-
 FormatRevision revision_of(const PayloadFormat& format, UtcTime since) {
     return {format.flow().id, since, format.flow().payload_bytes, format.variables()};
 }
@@ -35,12 +32,22 @@ std::string mistake_of(const PayloadFormat& format, const std::vector<FormatRevi
         unused <= max_payload_bytes ? fmt::format("set its payload_bytes to {}, or ", unused) : "");
 }
 
-}  // namespace
-
-std::span<const FormatRevision> revisions_of(const Instruments& instruments, FlowId flow) {
-    return {std::ranges::lower_bound(instruments.revisions, flow, {}, &FormatRevision::flow),
-            std::ranges::upper_bound(instruments.revisions, flow, {}, &FormatRevision::flow)};
+std::vector<UnlabelledPast> unlabelled_after(const std::map<FlowId, PayloadFormat>& formats, const Directory& before) {
+    std::map<FlowId, UnlabelledPast> pasts;
+    for (const UnlabelledPast& past : before.unlabelled) pasts[past.flow] = past;
+    for (const auto& [flow, old] : formats_of(before)) {
+        if (formats.contains(flow) && formats.at(flow).label() == old.label()) continue;
+        const auto revisions = revisions_of(before.instruments, flow);
+        pasts.try_emplace(flow,
+                          UnlabelledPast{flow, revisions.empty() ? UtcTime{} : revisions.back().since, old.range()});
+    }
+    std::vector<UnlabelledPast> listed;
+    listed.reserve(pasts.size());
+    for (const auto& [flow, past] : pasts) listed.push_back(past);
+    return listed;
 }
+
+}  // namespace
 
 std::vector<std::string> revise_formats(Directory& next, const Directory& before, UtcTime now) {
     std::map<FlowId, PayloadFormat> old_formats = formats_of(before);
@@ -71,26 +78,64 @@ std::vector<std::string> revise_formats(Directory& next, const Directory& before
     }
     next.instruments.revisions = before.instruments.revisions;
     next.instruments.add_revisions(added);
+    next.unlabelled = unlabelled_after(formats, before);
     return mistakes;
 }
 
-PastFormats::PastFormats(const PayloadFormat& present, const Instruments& instruments)
-    : flow_(present.flow()), range_(present.range()) {
-    std::ranges::copy(revisions_of(instruments, flow_.id), std::back_inserter(revisions_));
-    if (revisions_.empty()) revisions_.push_back(revision_of(present, {}));
+PastFormats::PastFormats(const Directory& directory, FlowId flow) : flow_(flow) {
+    const std::vector<Variable> present = directory.instruments.of(flow).variables;
+    meanings_[Meaning::bare_float] = Instrument{}.variables;
+    for (const FormatRevision& revision : revisions_of(directory.instruments, flow)) {
+        meanings_[meaning_of(revision.variables)] = revision.variables;
+        unlabelled_.push_back(revision);
+    }
+    meanings_.try_emplace(meaning_of(present), present);
+    const auto past = std::ranges::find(directory.unlabelled, flow, &UnlabelledPast::flow);
+    const auto limited = std::ranges::find(directory.ranges, flow, &FlowRange::flow);
+    if (past != directory.unlabelled.end()) {
+        std::erase_if(unlabelled_, [&](const FormatRevision& each) { return each.since > past->last_revision; });
+        unlabelled_range_ = past->range;
+    } else if (limited != directory.ranges.end()) {
+        unlabelled_range_ = limited->range;
+    }
 }
 
-PayloadFormat PastFormats::at(UtcTime time, std::size_t payload_bytes) const {
-    const FormatRevision* found = nullptr;
-    for (const FormatRevision& revision : revisions_) {
-        const Duration leeway = found == nullptr ? clock_error : 0us;
-        if (revision.payload_bytes == payload_bytes && revision.since - leeway <= time) found = &revision;
-    }
-    FlowSpec flow = flow_;
-    flow.payload_bytes = static_cast<std::uint8_t>(payload_bytes);
+StoredValues PastFormats::unpack_as(const std::vector<Variable>& variables, const Payload& payload) const {
+    const PayloadFormat format({.id = flow_, .payload_bytes = static_cast<std::uint8_t>(payload.size())},
+                               {flow_, variables});
+    return {format, format.unpack(payload)};
+}
+
+StoredValues PastFormats::unpack(const Payload& payload) const {
+    if (payload.label.meaning == Meaning::unstated) return unpack_unlabelled(payload);
+    const auto found = meanings_.find(payload.label.meaning);
+    if (found == meanings_.end())
+        return {.values = {.fault = "it was packed for values that the plant's lists do not know"},
+                .is_certain = false};
+    return unpack_as(found->second, payload);
+}
+
+StoredValues PastFormats::unpack_unlabelled(Payload payload) const {
+    std::vector<FormatRevision> possible = unlabelled_;
+    std::erase_if(possible, [&](const FormatRevision& each) { return each.payload_bytes != payload.size(); });
     // Releases that kept no revisions knew only floats.
-    if (found == nullptr) return {flow, {flow.id}};
-    return {flow, {flow.id, found->variables}, found == &revisions_.back() ? range_ : ValueRange{}};
+    std::vector<Variable> variables = possible.empty() ? Instrument{}.variables : possible.back().variables;
+    if (unlabelled_.empty() || unlabelled_.back().variables == variables) payload.label.limits = unlabelled_range_;
+    const auto agrees = [&](const FormatRevision& each) { return meaning_of(each.variables) == meaning_of(variables); };
+    if (std::ranges::all_of(possible, agrees)) return unpack_as(variables, payload);
+
+    std::vector<std::string> rows;
+    for (const FormatRevision& each : possible) {
+        rows.push_back(to_text(each.variables));
+        for (std::size_t i = 0; i < std::min(variables.size(), each.variables.size()); ++i) {
+            if (each.variables[i].units != variables[i].units) variables[i].units.clear();
+        }
+    }
+    StoredValues stored = unpack_as(variables, payload);
+    stored.values.fault =
+        fmt::format("an earlier release stored it without saying whether it is {}", fmt::join(rows, " or "));
+    stored.is_certain = false;
+    return stored;
 }
 
 }  // namespace punctual

@@ -2,29 +2,38 @@
 
 #include "punctual/values/payload_format.hpp"
 
-// A flow's values may change over its life. Payloads have no room to name their format, and a device may go on with
-// an old file for months. So each size of a flow's payload has one layout for good, and the size tells them apart.
+// A flow's values may change over its life, and a device may go on with an old file for months. A payload's label says
+// which values it holds. Release 0.3.0 knew no labels, and its stored rows and its clients go by the payload's size.
+// So each size of a flow's payload has one layout for good.
 namespace punctual {
-
-/// The oldest first.
-std::span<const FormatRevision> revisions_of(const Instruments& instruments, FlowId flow);
 
 /// Gives `next` the revisions of `before`, and one from `now` for each flow whose values or size have changed.
 /// Returns the mistakes, in words: each flow that would give one size a second layout, or whose values don't fit.
 std::vector<std::string> revise_formats(Directory& next, const Directory& before, UtcTime now);
 
-/// Finds the format that a stored payload was packed in.
+/// A stored payload's values, with the format that gives their names and units.
+struct StoredValues {
+    PayloadFormat format;
+    Values values;
+    bool is_certain = true;  ///< False if nothing shows which names and units it had.
+};
+
+/// Reads one flow's stored payloads as they were meant when they were sent. The flow may have been removed.
 class PastFormats {
 public:
-    PastFormats(const PayloadFormat& present, const Instruments& instruments);
+    PastFormats(const Directory& directory, FlowId flow);
 
-    /// The size gives the types, and the time the names and units. Only the present revision has limits: today's.
-    [[nodiscard]] PayloadFormat at(UtcTime time, std::size_t payload_bytes) const;
+    /// If a payload has no label and its flow has had several units, it is a fault and has none.
+    [[nodiscard]] StoredValues unpack(const Payload& payload) const;
 
 private:
-    FlowSpec flow_;
-    ValueRange range_;
-    std::vector<FormatRevision> revisions_;
+    [[nodiscard]] StoredValues unpack_as(const std::vector<Variable>& variables, const Payload& payload) const;
+    [[nodiscard]] StoredValues unpack_unlabelled(Payload payload) const;
+
+    FlowId flow_;
+    std::map<Meaning, std::vector<Variable>> meanings_;
+    std::vector<FormatRevision> unlabelled_;  ///< Those that a payload without a label may have.
+    ValueRange unlabelled_range_;             ///< Of the last of them.
 };
 
 }  // namespace punctual

@@ -72,8 +72,8 @@ bool is_one_float(std::span<const Variable> variables) {
 
 bool same_layout(std::span<const Variable> one, std::span<const Variable> other) {
     return std::ranges::equal(one, other, [&](const Variable& ours, const Variable& theirs) {
-        return ours.type == theirs.type &&
-               (ours.name == theirs.name || std::ranges::count(other, ours.name, &Variable::name) == 0);
+        const auto is_namesake = [&](const Variable& each) { return folded(each.name) == folded(ours.name); };
+        return ours.type == theirs.type && (is_namesake(theirs) || std::ranges::none_of(other, is_namesake));
     });
 }
 

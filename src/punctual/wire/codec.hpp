@@ -27,6 +27,7 @@
 //
 // Fields may be integers, enums, bools, doubles, durations, instants, strings, payloads, views of bytes, optionals,
 // vectors, variants and other such structs. Structs of other parts get their lists in core_fields.hpp.
+// A payload is only its bytes, so its label has to be listed as a field of its own.
 // A std::reference_wrapper is encoded as what it refers to, which saves copying values into a list first.
 namespace punctual {
 
@@ -56,7 +57,7 @@ inline constexpr bool is_a<Template<Arguments...>, Template> = true;
 
 template <class T>
 concept ByteString = std::is_same_v<T, std::string> || std::is_same_v<T, Buffer> || std::is_same_v<T, ByteView> ||
-    std::is_same_v<T, Bytes<T::static_capacity>>;
+    std::is_base_of_v<Bytes<T::static_capacity>, T>;
 
 /// Decoded times lie within 9,000 years of zero, so that adding a few of them can't overflow.
 inline constexpr std::int64_t max_ticks = std::int64_t{1} << 58;

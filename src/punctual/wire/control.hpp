@@ -80,7 +80,8 @@ struct Command {
     Handling handling;
     static auto fields(auto& self) {
         return std::tie(self.flow, self.serial, self.payload, self.expires, self.handling.promised,
-                        self.handling.in_doubt, self.handling.urgent, self.handling.answers);
+                        self.handling.in_doubt, self.handling.urgent, self.handling.answers, self.payload.label,
+                        self.handling.cut_off);
     }
 };
 
@@ -246,7 +247,7 @@ struct HistoryRow {
     bool operator==(const HistoryRow&) const = default;
     static auto fields(auto& self) {
         return std::tie(self.flow, self.kind, self.serial, self.at, self.uncertainty, self.payload, self.code,
-                        self.text);
+                        self.text, self.payload.label);
     }
 };
 

@@ -174,12 +174,30 @@ template <>
 inline constexpr bool absent_from_old_files<ChannelList> = true;
 template <>
 inline constexpr bool absent_from_old_files<Instruments> = true;
+template <>
+inline constexpr bool absent_from_old_files<std::vector<UnlabelledPast>> = true;
 
 template <>
 struct Fields<Directory> {
     static auto of(auto& self) {
-        auto& [version, devices, flows, ranges, past, membership, band, instruments] = self;
-        return std::tie(version, devices, flows, ranges, past, membership, band, instruments);
+        auto& [version, devices, flows, ranges, past, membership, band, instruments, unlabelled] = self;
+        return std::tie(version, devices, flows, ranges, past, membership, band, instruments, unlabelled);
+    }
+};
+
+template <>
+struct Fields<ValueRange> {
+    static auto of(auto& self) {
+        auto& [min, max] = self;
+        return std::tie(min, max);
+    }
+};
+
+template <>
+struct Fields<Label> {
+    static auto of(auto& self) {
+        auto& [meaning, outdated, limits] = self;
+        return std::tie(meaning, outdated, limits);
     }
 };
 
@@ -187,7 +205,7 @@ template <>
 struct Fields<Arrival> {
     static auto of(auto& self) {
         auto& [flow, serial, payload, sent_after, uncertainty, fits] = self;
-        return std::tie(flow, serial, payload, sent_after, uncertainty, fits);
+        return std::tie(flow, serial, payload, sent_after, uncertainty, fits, payload.label);
     }
 };
 

@@ -104,11 +104,14 @@ void ValveFlow::dispatch(Sent command, bool in_charge) {
             served && (around().config.prompt_receipts || pace().last() * (budget_left() - 1) < urgent_budget);
         const bool answers =
             sent.serial <= last_confirmed_ + outage_run || issued <= last_confirmed_issued_ + valve_memory;
+        // Nothing that it has yet to hear of can be older than a valve's restart.
+        const bool cut_off =
+            !around().gateways.has_read_past() || now > around().gateways.majority_answered() + valve_memory;
         around().gateways.send(route->gateway->link, wire::Command{spec().id,
                                                                    sent.serial,
                                                                    sent.payload,
                                                                    route->gateway->clock.earliest_there(expires),
-                                                                   {served, in_doubt(sent), urgent, answers}});
+                                                                   {served, in_doubt(sent), urgent, answers, cut_off}});
     }
 }
 

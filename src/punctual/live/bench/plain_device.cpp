@@ -49,6 +49,7 @@ void PlainDevice::follow_setup() {
     if (!device_) return;
     if (!std::filesystem::exists(setup_file_)) {
         sensors_.set({});
+        device_->set_flows({});
         device_.reset();
         boot_counter_.reset();
         return;
@@ -60,11 +61,15 @@ void PlainDevice::follow_setup() {
         return;  // Someone is still copying it here.
     }
     if (setup.device.address != device_->setup().device.address) {
+        device_->set_flows({});
         device_.reset();
         boot_counter_.emplace(host::boot_counter_path(setup_file_.parent_path(), setup.device.address));
         return start();
     }
-    if (!setup.is_same_transmitter(device_->setup())) return start();
+    if (!setup.is_same_transmitter(device_->setup())) {
+        device_->set_flows(setup.flows);  // Its removed valves fail safe.
+        return start();
+    }
     const client::DeviceSetup before = device_->setup();
     if (setup.flows == before.flows && setup.instruments == before.instruments) return;
     device_->set_setup(setup);

@@ -7,9 +7,9 @@ namespace punctual::live {
 
 /// All that one gateway is told when it is provisioned.
 struct GatewaySetup {
-    static constexpr std::string_view heading = "punctual gateway 3\n";
-    /// In 1 the directory ends before its past, and in 2 after it.
-    static constexpr std::array older_headings{"punctual gateway 1\n", "punctual gateway 2\n"};
+    static constexpr std::string_view heading = "punctual gateway 4\n";
+    /// In 1 the directory ends before its past, in 2 after it, and in 3 after its instruments.
+    static constexpr std::array older_headings{"punctual gateway 1\n", "punctual gateway 2\n", "punctual gateway 3\n"};
 
     DeviceEntry gateway;
     Key plant_key{};

@@ -7,6 +7,14 @@
 namespace punctual::mesh {
 namespace {
 
+/// Each is tried on a message that fails, so each adds to the chance that a forgery passes.
+constexpr std::size_t most_meanings = 4;
+
+FlowSpec with_deadline(FlowSpec flow, Duration deadline) {
+    flow.deadline = deadline;
+    return flow;
+}
+
 bool belongs_to(const Message& message, const FlowSpec& flow) {
     return message.kind == Kind::proof || message.is_reading() == (flow.direction == Direction::up);
 }
@@ -19,17 +27,47 @@ Instant sent_after(Instant now, const FlowSpec& flow, const Message& message) {
 
 void Sink::set_directory(const Directory& directory) {
     keys_.set_directory(directory);
+    const FlowLabels labels(directory);
+    list_changes(directory, labels);
     for (std::optional<Listing>& listing : flows_) {
         if (listing) listing->retired = true;
     }
     for (const FlowEntry& entry : directory.flows) {
         const FlowSpec& spec = entry.spec;
         if (number(spec.id) >= flows_.size()) flows_.resize(number(spec.id) + 1);
-        flows_[number(spec.id)] = {spec, entry.name, keys_.hardware(spec.device)};
+        flows_[number(spec.id)] = {spec, labels.of(spec.id), entry.name, keys_.hardware(spec.device)};
         learn_serial(spec.id, 0);
     }
-    former_deadlines_.clear();
-    for (const auto& [flow, deadline, until] : directory.past.deadlines) former_deadlines_.emplace(flow, deadline);
+}
+
+void Sink::list_changes(const Directory& directory, const FlowLabels& labels) {
+    std::multimap<FlowId, Duration> deadlines;
+    for (const auto& [flow, deadline, until] : directory.past.deadlines) deadlines.emplace(flow, deadline);
+    const std::map<FlowId, Changes> before = std::exchange(changes_, {});
+    for (const FlowEntry& entry : directory.flows) {
+        const FlowId flow = entry.spec.id;
+        const auto revisions = revisions_of(directory.instruments, flow);
+        if (revisions.empty() && !deadlines.contains(flow)) continue;
+        const Terms in_force{entry.spec.deadline, labels.of(flow).meaning};
+        Changes changes{{in_force.deadline}, {in_force.meaning}, in_force};
+        for (auto [former, end] = deadlines.equal_range(flow); former != end; ++former)
+            changes.deadlines.push_back(former->second);
+        for (auto old = revisions.rbegin(); old != revisions.rend() && changes.meanings.size() < most_meanings; ++old) {
+            const Meaning meaning = meaning_of(old->variables);
+            if (std::ranges::count(changes.meanings, meaning) == 0) changes.meanings.push_back(meaning);
+        }
+        const auto latest_other = [](const auto& all) { return all[all.size() > 1 ? 1 : 0]; };
+        const Terms former{latest_other(changes.deadlines), latest_other(changes.meanings)};
+        if (former == in_force) continue;
+        // A device gets its new file later than the gateways get the lists.
+        if (const auto known = before.find(flow); known != before.end()) {
+            changes.likeliest = known->second.likeliest;
+        } else if (is_listed(flow)) {
+            changes.likeliest = {flows_[number(flow)]->spec.deadline, flows_[number(flow)]->label.meaning};
+        }
+        changes.next_likeliest = changes.likeliest == in_force ? former : in_force;
+        changes_.emplace(flow, std::move(changes));
+    }
 }
 
 const Sink::Flow* Sink::find(FlowId flow) { return is_listed(flow) ? find_known(flow) : nullptr; }
@@ -48,7 +86,7 @@ const Sink::Flow* Sink::find_known(FlowId flow) {
 Sink::Flow Sink::keyed(const FlowSpec& spec, const Listing& listing) const {
     const KeyPair keys = keys_.of(spec.device, listing.hardware);
     return {spec, MessageKey(keys.sealing, listing.name),
-            keys.other ? std::make_unique<MessageKey>(*keys.other, listing.name) : nullptr};
+            keys.other ? std::make_unique<MessageKey>(*keys.other, listing.name) : nullptr, listing.label};
 }
 
 void Sink::set_keys(const PlantKeys& keys) {
@@ -84,25 +122,31 @@ bool Sink::believe(KeyDoubt& doubt, FlowId flow, const Contents& contents, std::
     return true;
 }
 
-void Sink::match_deadline(Instant now, const Message& reading) {
-    const auto [first, end] = former_deadlines_.equal_range(reading.flow);
-    if (first == end || find(reading.flow) == nullptr) return;
-    Listing& listing = *flows_[number(reading.flow)];
-    const auto fits = [&](Duration deadline) {
-        FlowSpec spec = listing.spec;
-        spec.deadline = deadline;
+Sink::Terms Sink::match_terms(Instant now, const Flow& flow, const Message& message) {
+    const Terms in_force{flow.spec.deadline, flow.label.meaning};
+    const auto found = changes_.find(message.flow);
+    if (found == changes_.end() || message.kind == Kind::proof) return in_force;
+    Changes& changes = found->second;
+    const auto fits = [&](const Terms& terms) {
+        const FlowSpec spec = with_deadline(flow.spec, terms.deadline);
         const auto opens = [&](const MessageKey* key) {
-            return key != nullptr && serial_of(now, spec, reading, key->open(reading, spec));
+            return key != nullptr && serial_of(now, spec, message, key->open(message, spec, terms.meaning));
         };
-        if (!opens(&listing.keyed->key) && !opens(listing.keyed->other_key.get())) return false;
-        listing.keyed->spec = spec;
-        return true;
+        return opens(&flow.key) || opens(flow.other_key.get());
     };
-    if (fits(listing.spec.deadline)) {
-        former_deadlines_.erase(first, end);
-        return;
+    // Wrong terms give noise, which would fit in the end if they were tried on every message.
+    for (const bool likeliest : {true, false}) {
+        for (const Duration deadline : changes.deadlines) {
+            for (const Meaning meaning : changes.meanings) {
+                const Terms terms{deadline, meaning};
+                if ((terms == changes.likeliest) != likeliest || !fits(terms)) continue;
+                if (deadline == in_force.deadline) changes.deadlines.resize(1);
+                changes.next_likeliest = in_force;
+                return changes.likeliest = terms;
+            }
+        }
     }
-    for (auto former = first; former != end && !fits(former->second);) ++former;
+    return in_force;
 }
 
 std::optional<Serial> Sink::serial_of(Instant now, const FlowSpec& spec, const Message& message,
@@ -117,14 +161,17 @@ std::optional<Serial> Sink::serial_of(Instant now, const FlowSpec& spec, const M
 }
 
 bool Sink::on_message(Instant now, const Message& message) {
-    if (message.is_reading()) match_deadline(now, message);
     const Flow* flow = message.kind == Kind::proof ? find_known(message.flow) : find(message.flow);
     if (flow != nullptr) {
+        const auto [deadline, meaning] = match_terms(now, *flow, message);
+        const FlowSpec spec = with_deadline(flow->spec, deadline);
         const bool has_other_key =
-            flow->other_key && serial_of(now, flow->spec, message, flow->other_key->open(message, flow->spec));
+            flow->other_key && serial_of(now, spec, message, flow->other_key->open(message, spec, meaning));
+        Contents contents = (has_other_key ? *flow->other_key : flow->key).open(message, spec, meaning);
+        contents.payload.label =
+            meaning == flow->label.meaning ? flow->label : Label{.meaning = meaning, .outdated = true};
         const auto take = message.kind == Kind::proof ? &Sink::take_proof : &Sink::take_payload;
-        if ((this->*take)(now, *flow, message,
-                          (has_other_key ? *flow->other_key : flow->key).open(message, flow->spec))) {
+        if ((this->*take)(now, spec, message, contents)) {
             keys_.on_heard(flow->spec.device, has_other_key);
             return true;
         }
@@ -141,15 +188,24 @@ std::optional<Tag> Sink::tag_for(const Message& reading, bool likeliest) {
     const Flow* flow = reading.kind == Kind::proof ? find_known(reading.flow) : find(reading.flow);
     if (flow == nullptr || !belongs_to(reading, flow->spec)) return std::nullopt;
     const MessageKey* key = keys_.uses_other(flow->spec.device) == likeliest ? flow->other_key.get() : &flow->key;
-    const Instant sent = reading.expires - life_of(reading.kind, flow->spec);
+    Terms terms{flow->spec.deadline, flow->label.meaning};
+    if (const auto found = changes_.find(reading.flow); found != changes_.end() && reading.kind != Kind::proof) {
+        terms = found->second.likeliest;
+        if (!likeliest && key == nullptr && terms != found->second.next_likeliest) {
+            key = &flow->key;
+            terms = found->second.next_likeliest;
+        }
+    }
+    const FlowSpec spec = with_deadline(flow->spec, terms.deadline);
+    const Instant sent = reading.expires - life_of(reading.kind, spec);
     const std::optional<Serial> serial = windows_[number(reading.flow)].guess(reading, sent);
-    return serial && key != nullptr ? std::optional(key->tag_for(reading, flow->spec, *serial)) : std::nullopt;
+    return serial && key != nullptr ? std::optional(key->tag_for(reading, spec, *serial, terms.meaning)) : std::nullopt;
 }
 
-bool Sink::take_proof(Instant now, const Flow& flow, const Message& message, const Contents& contents) {
+bool Sink::take_proof(Instant now, const FlowSpec& spec, const Message& message, const Contents& contents) {
     const std::optional<ProofBody> body = decode_proof(contents.payload);
-    const Instant sent = sent_after(now, flow.spec, message);
-    const std::optional<Serial> serial = serial_of(now, flow.spec, message, contents);
+    const Instant sent = sent_after(now, spec, message);
+    const std::optional<Serial> serial = serial_of(now, spec, message, contents);
     Listing& listing = *flows_[number(message.flow)];
     KeyDoubt& doubt = body && body->report ? listing.reports : listing.proofs;
     if (!believe(doubt, message.flow, contents, serial, sent)) return false;
@@ -185,10 +241,10 @@ void Sink::take_sibling(Instant now, const ProofBody::Sibling& sibling, const Li
     listener_.on_proof(now, proof);
 }
 
-bool Sink::take_payload(Instant now, const Flow& flow, const Message& message, const Contents& contents) {
-    if (!belongs_to(message, flow.spec)) return false;
-    const Instant sent = sent_after(now, flow.spec, message);
-    const std::optional<Serial> serial = serial_of(now, flow.spec, message, contents);
+bool Sink::take_payload(Instant now, const FlowSpec& spec, const Message& message, const Contents& contents) {
+    if (!belongs_to(message, spec)) return false;
+    const Instant sent = sent_after(now, spec, message);
+    const std::optional<Serial> serial = serial_of(now, spec, message, contents);
     const bool believed = believe(flows_[number(message.flow)]->payloads, message.flow, contents, serial, sent);
     windows_[number(message.flow)].on_reading(believed);
     if (!believed) return false;
@@ -207,7 +263,10 @@ bool Sink::take_payload(Instant now, const Flow& flow, const Message& message, c
         return true;
     }
     for (const Receipt& receipt : receipts_in(contents.payload, message.bundled, *serial, sent)) {
-        listener_.on_arrival(now, {message.flow, receipt.serial, receipt.payload, receipt.at,
+        listener_.on_arrival(now, {message.flow,
+                                   receipt.serial,
+                                   {receipt.payload, contents.payload.label},
+                                   receipt.at,
                                    uncertainty + (receipt.serial < *serial ? bundle_age_unit : 0us)});
     }
     return true;

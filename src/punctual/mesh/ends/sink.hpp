@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "punctual/core/flow_labels.hpp"
 #include "punctual/mesh/ends/key_doubt.hpp"
 #include "punctual/mesh/ends/node_keys.hpp"
 #include "punctual/mesh/ends/serial_window.hpp"
@@ -23,6 +24,7 @@ public:
         FlowSpec spec;
         MessageKey key;
         std::unique_ptr<MessageKey> other_key;  ///< As in `KeyPair`.
+        Label label;  ///< That of the lists in force.
     };
 
     /// Is told which grant a sensor holds, with each of its reports.
@@ -48,8 +50,26 @@ public:
     [[nodiscard]] std::vector<Serial> latest_serials() const;
 
 private:
+    /// What a device takes from its own file when it seals a reading or a receipt.
+    struct Terms {
+        Duration deadline{};
+        Meaning meaning{};
+
+        bool operator==(const Terms&) const = default;
+    };
+
+    /// Of a flow whose terms have changed, so that its device's file may have any of several.
+    struct Changes {
+        /// The one in force, and then those that a sensor may still have, until it is heard with the one in force.
+        std::vector<Duration> deadlines;
+        std::vector<Meaning> meanings;  ///< The one in force, and then the latest others.
+        Terms likeliest;                ///< Those with which it was last heard.
+        Terms next_likeliest;           ///< The same, if no others are to be expected.
+    };
+
     struct Listing {
         FlowSpec spec;
+        Label label;
         std::string name;
         std::uint32_t hardware = 0;
         /// Made when first needed: a key takes 200 bytes, and a gateway hears only its own part of a large plant.
@@ -64,7 +84,8 @@ private:
     };
 
     [[nodiscard]] Flow keyed(const FlowSpec& spec, const Listing& listing) const;
-    /// With `likeliest`, under the key with which the device was last heard, and otherwise under its other one.
+    /// With `likeliest`, under the key and terms with which the device was last heard. Otherwise under its other key,
+    /// or if it has none, its next likeliest terms.
     std::optional<Tag> tag_for(const Message& reading, bool likeliest);
     /// The serial that the contents fit, if any. It changes nothing.
     [[nodiscard]] std::optional<Serial> serial_of(Instant now, const FlowSpec& spec, const Message& message,
@@ -72,17 +93,18 @@ private:
     [[nodiscard]] bool is_listed(FlowId flow) const;
     /// Finds a retired flow too.
     const Flow* find_known(FlowId flow);
-    /// Gives the flow the deadline that this reading was sealed with, if that is one that the flow has had.
-    void match_deadline(Instant now, const Message& reading);
+    /// Lists the terms that devices' files may have. Call it before `flows_` has the new rows.
+    void list_changes(const Directory& directory, const FlowLabels& labels);
+    /// The terms that the message was sealed with, if its flow has had them. Otherwise those in force.
+    Terms match_terms(Instant now, const Flow& flow, const Message& message);
     void take_sibling(Instant now, const ProofBody::Sibling& sibling, const Listing& signer, Proof proof);
-    bool take_proof(Instant now, const Flow& flow, const Message& message, const Contents& contents);
-    bool take_payload(Instant now, const Flow& flow, const Message& message, const Contents& contents);
+    bool take_proof(Instant now, const FlowSpec& spec, const Message& message, const Contents& contents);
+    bool take_payload(Instant now, const FlowSpec& spec, const Message& message, const Contents& contents);
     /// Whether to take a message, given the `serial` that it fits, if any. If so, that is noted.
     bool believe(KeyDoubt& doubt, FlowId flow, const Contents& contents, std::optional<Serial> serial, Instant sent);
 
     NodeKeys keys_;
-    /// Those that a sensor may still have, until it is heard with the one in force.
-    std::multimap<FlowId, Duration> former_deadlines_;
+    std::map<FlowId, Changes> changes_;
     RootListener& listener_;
     DropSink& drops_;
     OnHeld on_held_;

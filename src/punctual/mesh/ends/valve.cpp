@@ -30,7 +30,7 @@ Valve::Valve(Instant now, const FlowSpec& flow, Instant device_started, const En
 
 void Valve::change(Instant now, const FlowSpec& flow) {
     flow_ = flow;
-    if (std::exchange(closed_, false)) {
+    if (std::exchange(closed_, false) && watchdog_at_ == never) {
         arm_watchdog(now);
     } else if (watchdog_at_ != never) {
         // A controller gets the time to take up a shorter period, but no more than the old one gave it.
@@ -44,8 +44,11 @@ void Valve::close(Instant now) {
     send_receipts(now);
     for (const Message& command : std::exchange(waiting_, {}))
         context_.drops.on_drop(command.flow, DropReason::no_route);
-    watchdog_at_ = never;
     closed_ = true;
+}
+
+void Valve::hasten_watchdog(Instant now) {
+    if (watchdog_at_ != never) watchdog_at_ = now;
 }
 
 Duration Valve::patience() const { return listener_.watchdog_time(flow_); }
@@ -55,36 +58,40 @@ void Valve::arm_watchdog(Instant now) {
     watchdog_at_ = now + patience();
 }
 
-void Valve::on_command(Instant now, Message command) {
+void Valve::on_command(Instant now, Message command, Meaning meaning) {
     if (!command.whole_serial && next_serial_ > 0) command.serial += (next_serial_ - 1) / serial_block * serial_block;
     const auto place = std::ranges::lower_bound(waiting_, command.serial, {}, &Message::serial);
-    Contents contents = context_.key.open(command, flow_);
+    Contents contents = context_.key.open(command, flow_, meaning);
     if (!contents.is_of(command.serial) && context_.keys != nullptr) {
         if (const std::optional<MessageKey> former = context_.keys->former(flow_.id))
-            contents = former->open(command, flow_);
+            contents = former->open(command, flow_, meaning);
     }
     command.payload = contents.payload;
     if (!contents.is_of(command.serial)) doubt_.on_noise();
     if (!contents.is_of(command.serial) || !doubt_.on_fit()) {
         context_.drops.on_drop(flow_.id, DropReason::bad_tag);
-    } else if (command.expires - life_of(command.kind, flow_) < device_started_) {
+    } else if (command.expires - std::chrono::seconds(command.life_seconds) < device_started_) {
+        // It may have been obeyed before the restart. The deadline in this device's file says nothing of its age.
         context_.drops.on_drop(flow_.id, DropReason::sent_before_start);
     } else if (command.serial < next_serial_) {
         const bool fenced = next_serial_ - command.serial > serial_block;
         context_.drops.on_drop(flow_.id, fenced ? DropReason::fenced : DropReason::out_of_order);
         if (fenced) reporter_.hurry(now);
+    } else if (!vouched_ && (command.unvouched || !command.whole_serial)) {
+        context_.drops.on_drop(flow_.id, DropReason::fenced);
     } else if (place != waiting_.end() && place->serial == command.serial) {
         context_.drops.on_drop(flow_.id, DropReason::duplicate);
     } else {
-        waiting_.insert(place, command);
+        vouched_ = true;
+        waiting_.insert(place, {command, meaning});
     }
 }
 
-/// A command waits for the one before it for as long as that could still be on time.
+/// A command waits for the one before it for as long as that could still be on time, but not past the watchdog.
 Instant Valve::release_time(const Message& command) const {
     const bool follows_gap = command.serial > next_serial_ && command.serial - next_serial_ < most_waiting;
     if (!follows_gap || waiting_.size() >= most_waiting) return Instant::min();
-    return command.expires - std::max<Duration>(flow_.min_period, 5ms);
+    return std::min(command.expires - std::max<Duration>(flow_.min_period, 5ms), watchdog_at_);
 }
 
 bool Valve::write_fence(Serial serial) {
@@ -97,7 +104,7 @@ bool Valve::write_fence(Serial serial) {
     }
 }
 
-void Valve::hand_over(Instant now, const Message& command) {
+void Valve::hand_over(Instant now, const Command& command) {
     // Power may fail as soon as a new controller is obeyed, and the old one must stay fenced.
     const bool takes_over = fence_ == 0 || command.serial >= std::max(fence_, next_serial_) + serial_block;
     if (takes_over && now <= command.expires) {
@@ -114,9 +121,11 @@ void Valve::hand_over(Instant now, const Message& command) {
     if (!takes_over) skipped_.add(now, static_cast<double>(command.serial - next_serial_));
     const bool new_block = command.serial / serial_block != (std::max(fence_, next_serial_) - 1) / serial_block;
     next_serial_ = command.serial + 1;
-    if (listener_.accepts(flow_.id, command.payload)) {
+    const Payload payload(command.payload, {command.meaning});
+    if (listener_.accepts(flow_.id, payload)) {
         arm_watchdog(now);
-        listener_.on_command(now, flow_.id, command.payload);
+        fail_safe_at_ = never;
+        listener_.on_command(now, flow_.id, payload);
         give_receipt(now, command);
     } else {
         context_.drops.on_drop(flow_.id, DropReason::bad_value);
@@ -126,8 +135,8 @@ void Valve::hand_over(Instant now, const Message& command) {
 }
 
 /// On a crowded and slow path a receipt waits for the next, if that should come soon. Three together take half the air.
-void Valve::give_receipt(Instant now, const Message& command) {
-    const Receipt receipt{command.serial, command.payload, now};
+void Valve::give_receipt(Instant now, const Command& command) {
+    const Receipt receipt{command.serial, command.payload, now, command.meaning};
     if (!can_join(receipts_, receipt)) send_receipts(now);
     receipts_.push_back(receipt);
     receipts_priority_ = command.is_spare() ? lowest_priority : command.priority;
@@ -135,7 +144,7 @@ void Valve::give_receipt(Instant now, const Message& command) {
     const Duration pace = command.expires - std::exchange(last_expiry_, command.expires);
     way_up(now);  // The carrier learns the receipts' pace from being asked.
     const bool may_wait = !closed_ && !command.urgent && context_.carrier.is_crowded();
-    if (!may_wait || !can_join(receipts_, {command.serial + 1, command.payload, now + pace}))
+    if (!may_wait || !can_join(receipts_, {command.serial + 1, command.payload, now + pace, command.meaning}))
         send_receipts(now, command.urgent);
 }
 
@@ -176,18 +185,29 @@ Instant Valve::receipts_due() const { return receipts_.empty() ? never : receipt
 
 void Valve::on_wakeup(Instant now) {
     while (!waiting_.empty() && now >= release_time(waiting_.front())) {
-        const Message command = waiting_.front();
+        const Command command = waiting_.front();
         waiting_.erase(waiting_.begin());
         if (waiting_.empty()) waiting_.shrink_to_fit();
         now = clock_.since(now);
         hand_over(now, command);
     }
     if (now >= receipts_due()) send_receipts(now);
+    run_watchdog(now);
+    if (!closed_ && now >= reporter_.due()) report(now);
+}
+
+/// Either call to the application may throw, and the fail-safe value is then still owed.
+void Valve::run_watchdog(Instant now) {
     if (now >= watchdog_at_) {
         watchdog_at_ = never;
+        fail_safe_at_ = now;
         listener_.on_watchdog(now, flow_.id);
     }
-    if (now >= reporter_.due()) report(now);
+    if (now < fail_safe_at_) return;
+    fail_safe_at_ = now + patience();
+    if (const std::optional<Payload> value = listener_.fail_safe_value(flow_.id))
+        listener_.on_fail_safe(now, flow_.id, *value);
+    fail_safe_at_ = never;
 }
 
 std::optional<PathReport> Valve::way_up(Instant now) {
@@ -208,8 +228,8 @@ void Valve::report(Instant now) {
 }
 
 Instant Valve::next_wakeup() const {
-    return std::min(
-        {waiting_.empty() ? never : release_time(waiting_.front()), watchdog_at_, receipts_due(), reporter_.due()});
+    return std::min({waiting_.empty() ? never : release_time(waiting_.front()), watchdog_at_, fail_safe_at_,
+                     receipts_due(), closed_ ? never : reporter_.due()});
 }
 
 }  // namespace punctual::mesh

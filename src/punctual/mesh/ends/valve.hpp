@@ -10,7 +10,8 @@ namespace punctual::mesh {
 
 /// Where one flow's commands leave the mesh, and their last guard. It hands over a command only if its tag is right,
 /// its deadline has not passed, and its serial is above every earlier one. That also fences an old controller, because
-/// a new one takes over by jumping to higher serials. The flash keeps the fence through a restart.
+/// a new one takes over by jumping to higher serials. The flash keeps the fence through a restart. It may have been
+/// lost or restored, so the first command after a start must also be from a controller that hears most gateways.
 class Valve {
 public:
     Valve(Instant now, const FlowSpec& flow, Instant device_started, const EndContext& context,
@@ -18,10 +19,12 @@ public:
 
     /// Also opens it again.
     void change(Instant now, const FlowSpec& flow);
-    /// Drops the commands that wait, and stops the watchdog.
+    /// Drops the commands that wait. The watchdog runs on, so the valve must still be woken.
     void close(Instant now);
-    /// Takes a command in. `on_wakeup` hands it over.
-    void on_command(Instant now, Message command);
+    /// No command can come any more, so a watchdog that is armed is due.
+    void hasten_watchdog(Instant now);
+    /// Takes a command in, if it has that `meaning`. `on_wakeup` hands it over.
+    void on_command(Instant now, Message command, Meaning meaning);
     /// A valve is sent one only if a gateway can't make out its messages.
     void on_grant(Instant now) { reporter_.report_from(now); }
     void on_wakeup(Instant now);
@@ -29,10 +32,15 @@ public:
     [[nodiscard]] const FlowSpec& flow() const { return flow_; }
 
 private:
+    /// Its payload has been deciphered.
+    struct Command : Message {
+        Meaning meaning{};
+    };
+
     [[nodiscard]] Instant release_time(const Message& command) const;
     bool write_fence(Serial serial);
-    void hand_over(Instant now, const Message& command);
-    void give_receipt(Instant now, const Message& command);
+    void hand_over(Instant now, const Command& command);
+    void give_receipt(Instant now, const Command& command);
     void send_receipts(Instant now, bool urgent = false);
     void repeat_receipts(Instant now);
     [[nodiscard]] Instant receipts_due() const;
@@ -40,6 +48,7 @@ private:
     void report(Instant now);
     [[nodiscard]] Duration patience() const;
     void arm_watchdog(Instant now);
+    void run_watchdog(Instant now);
 
     FlowSpec flow_;
     Instant device_started_;
@@ -50,7 +59,7 @@ private:
     KeyDoubt doubt_;
     Serial next_serial_;
     Serial fence_;                        ///< What the flash holds.
-    std::vector<Message> waiting_;        ///< In order of serial.
+    std::vector<Command> waiting_;        ///< In order of serial.
     std::uint8_t receipts_priority_ = 0;  ///< They rank as the last command did.
     Tenure receipts_tenure_ = Tenure::single;
     FadingRate taken_{5s};
@@ -60,6 +69,8 @@ private:
     Instant last_expiry_;                 ///< Of the last command.
     Instant armed_at_;
     Instant watchdog_at_ = never;
+    Instant fail_safe_at_ = never;  ///< Set from the watchdog's firing until the application has taken the value.
+    bool vouched_ = false;  ///< Since its start, it has had a command for which a majority of the gateways vouched.
     bool closed_ = false;
 };
 

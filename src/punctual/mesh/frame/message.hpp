@@ -65,6 +65,9 @@ struct Message {
     Tenure tenure = Tenure::single;
     std::uint8_t q_class = 0;
     Life life = Life::any;
+    /// A command set out with no more life than this. So a valve can tell whether it is older than the valve's start.
+    std::uint8_t life_seconds = 1;
+    bool unvouched = false;     ///< A command with its whole serial, from a controller that is `cut_off`.
     bool whole_serial = false;  ///< A command whose valve may not know the serial's block.
     bool bundled = false;       ///< A receipt for several commands: see receipts.hpp.
     bool urgent = false;        ///< No hop waits for company for it, or for a command's receipt.
@@ -76,9 +79,9 @@ struct Message {
     std::optional<Address> weak_hop;
     FlowId flow{};
     Tag tag = 0;
-    Serial serial = 0;  ///< Past the first hop, only the bits below `serial_span()`, unless `whole_serial`.
-    Instant expires;    ///< Never later than the true deadline.
-    Payload payload;    ///< Enciphered together with the tag: see message_key.hpp.
+    Serial serial = 0;     ///< Past the first hop, only the bits below `serial_span()`, unless `whole_serial`.
+    Instant expires;       ///< Never later than the true deadline.
+    PayloadBytes payload;  ///< Enciphered together with the tag: see message_key.hpp.
 
     [[nodiscard]] bool goes_down() const { return kind == Kind::command || kind == Kind::spare_command; }
     [[nodiscard]] bool is_spare() const { return kind == Kind::spare_reading || kind == Kind::spare_command; }

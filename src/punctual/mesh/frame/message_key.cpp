@@ -16,7 +16,7 @@ Key flow_key(const Key& device_key, std::string_view flow_name) {
 }
 
 /// All that a relay must not change, besides the payload and the rest of the serial.
-WideCipher::Tweak tweak_of(const Message& message, const FlowSpec& flow) {
+WideCipher::Tweak tweak_of(const Message& message, const FlowSpec& flow, Meaning meaning) {
     // Relays turn one kind of reading into another, so it has only the family.
     const Kind family = message.is_reading() ? Kind::reading : message.goes_down() ? Kind::command : message.kind;
     WideCipher::Tweak tweak{static_cast<std::uint8_t>(number(family) | (message.bundled ? 0x80 : 0))};
@@ -25,6 +25,9 @@ WideCipher::Tweak tweak_of(const Message& message, const FlowSpec& flow) {
     message.goes_down() ? put_uint(tweak, message.serial, 8) : put_uint(tweak, message.serial % serial_page, 1);
     // A gateway works a reading's age out from its time left, so it must know the same deadline as the device.
     if (message.is_reading()) put_uint(tweak, static_cast<std::uint64_t>(life_of(family, flow).count()), 3);
+    if (message.goes_down()) put_uint(tweak, message.life_seconds, 1);
+    // A device with an old file must still be able to show that it is alive.
+    if (message.kind != Kind::proof) put_uint(tweak, number(meaning), sizeof meaning);
     return tweak;
 }
 
@@ -32,15 +35,15 @@ WideCipher::Tweak tweak_of(const Message& message, const FlowSpec& flow) {
 bool is_hidden(const Message& message) { return message.payload.size() >= WideCipher::least_text_bytes; }
 
 // The byte after the common part of the tweak keeps the two steps apart.
-WideCipher::Tweak payload_tweak(const Message& reading, const FlowSpec& flow, std::uint32_t trace) {
-    WideCipher::Tweak tweak = tweak_of(reading, flow);
+WideCipher::Tweak payload_tweak(const Message& reading, const FlowSpec& flow, Meaning meaning, std::uint32_t trace) {
+    WideCipher::Tweak tweak = tweak_of(reading, flow, meaning);
     tweak.push_back(0);
     put_uint(tweak, trace, tag_bytes);
     return tweak;
 }
 
-WideCipher::Tweak tag_tweak(const Message& reading, const FlowSpec& flow) {
-    WideCipher::Tweak tweak = tweak_of(reading, flow);
+WideCipher::Tweak tag_tweak(const Message& reading, const FlowSpec& flow, Meaning meaning) {
+    WideCipher::Tweak tweak = tweak_of(reading, flow, meaning);
     tweak.push_back(1);
     tweak.insert(tweak.end(), reading.payload.begin(), reading.payload.end());
     return tweak;
@@ -51,7 +54,7 @@ Life life_class(Duration life) {
     return life <= 64ms || life > 256ms ? Life::any : life <= 128ms ? Life::to_128_ms : Life::to_256_ms;
 }
 
-WideCipher::Text joined(std::uint64_t head, const Payload& payload) {
+WideCipher::Text joined(std::uint64_t head, const PayloadBytes& payload) {
     WideCipher::Text text;
     put_uint(text, head, tag_bytes);
     text.insert(text.end(), payload.begin(), payload.end());
@@ -62,7 +65,7 @@ std::uint32_t head_of(const WideCipher::Text& text) {
     return static_cast<std::uint32_t>(ByteReader(view(text)).take_uint(tag_bytes));
 }
 
-void split(const WideCipher::Text& text, std::uint32_t& head, Payload& payload) {
+void split(const WideCipher::Text& text, std::uint32_t& head, PayloadBytes& payload) {
     head = head_of(text);
     payload.assign(text.begin() + tag_bytes, text.end());
 }
@@ -71,39 +74,40 @@ void split(const WideCipher::Text& text, std::uint32_t& head, Payload& payload) 
 
 MessageKey::MessageKey(const Key& device_key, std::string_view flow_name) : cipher_(flow_key(device_key, flow_name)) {}
 
-void MessageKey::seal(Message& message, const FlowSpec& flow) const {
+void MessageKey::seal(Message& message, const FlowSpec& flow, Meaning meaning) const {
     const auto trace = static_cast<std::uint32_t>(message.serial % Contents::traces);
     if (!message.goes_down()) {
         WideCipher::Text text(message.payload.begin(), message.payload.end());
-        if (is_hidden(message)) cipher_.encipher(payload_tweak(message, flow, trace), text);
+        if (is_hidden(message)) cipher_.encipher(payload_tweak(message, flow, meaning, trace), text);
         message.payload.assign(text.begin(), text.end());
-        message.tag = tag_for(message, flow, message.serial);
+        message.tag = tag_for(message, flow, message.serial, meaning);
         return;
     }
     WideCipher::Text text = joined(trace, message.payload);
-    cipher_.encipher(tweak_of(message, flow), text);
+    cipher_.encipher(tweak_of(message, flow, meaning), text);
     split(text, message.tag, message.payload);
 }
 
-Tag MessageKey::tag_for(const Message& reading, const FlowSpec& flow, Serial serial) const {
+Tag MessageKey::tag_for(const Message& reading, const FlowSpec& flow, Serial serial, Meaning meaning) const {
     WideCipher::Text text = joined(serial % Contents::traces, {});
-    cipher_.encipher(tag_tweak(reading, flow), text);
+    cipher_.encipher(tag_tweak(reading, flow, meaning), text);
     return head_of(text);
 }
 
-Contents MessageKey::open(const Message& message, const FlowSpec& flow) const {
+Contents MessageKey::open(const Message& message, const FlowSpec& flow, Meaning meaning) const {
     Contents contents;
+    contents.payload.label.meaning = meaning;
     if (message.goes_down()) {
         WideCipher::Text text = joined(message.tag, message.payload);
-        cipher_.decipher(tweak_of(message, flow), text);
+        cipher_.decipher(tweak_of(message, flow, meaning), text);
         split(text, contents.trace, contents.payload);
         return contents;
     }
     WideCipher::Text text = joined(message.tag, {});
-    cipher_.decipher(tag_tweak(message, flow), text);
+    cipher_.decipher(tag_tweak(message, flow, meaning), text);
     contents.trace = head_of(text);
     text.assign(message.payload.begin(), message.payload.end());
-    if (is_hidden(message)) cipher_.decipher(payload_tweak(message, flow, contents.trace), text);
+    if (is_hidden(message)) cipher_.decipher(payload_tweak(message, flow, meaning, contents.trace), text);
     contents.payload.assign(text.begin(), text.end());
     return contents;
 }
@@ -121,7 +125,9 @@ Message make_message(Kind kind, const FlowSpec& flow, Serial serial, const Paylo
                     .expires = expires,
                     .payload = payload};
     message.whole_serial = message.goes_down();
-    key.seal(message, flow);
+    if (message.goes_down())
+        message.life_seconds = static_cast<std::uint8_t>(std::max(std::chrono::ceil<std::chrono::seconds>(life_of(kind, flow)), 1s).count());
+    key.seal(message, flow, std::max(payload.label.meaning, Meaning::bare_float));
     return message;
 }
 

@@ -30,6 +30,8 @@ struct Contents {
 ///
 /// All but a command must be legible without its tag, which may be merged with others. So its payload is enciphered
 /// with the trace as a tweak, and its tag is the trace enciphered with the result as a tweak.
+///
+/// The seal covers what the payload means, so a message opens only with the meaning that its sender gave it.
 class MessageKey {
 public:
     /// Two copies of a state folder may give one number to different flows of a device. So the key depends on the
@@ -37,17 +39,17 @@ public:
     explicit MessageKey(const Key& device_key, std::string_view flow_name = {});
 
     /// Enciphers the payload and sets the tag. The message must have its whole serial.
-    void seal(Message& message, const FlowSpec& flow) const;
+    void seal(Message& message, const FlowSpec& flow, Meaning meaning = Meaning::bare_float) const;
     /// A command must have its whole serial again. Of any other, the bits of a brief one are enough.
-    [[nodiscard]] Contents open(const Message& message, const FlowSpec& flow) const;
+    [[nodiscard]] Contents open(const Message& message, const FlowSpec& flow, Meaning meaning = Meaning::bare_float) const;
     /// The tag that a sealed message, other than a command, has if this is its serial. No two traces give the same.
-    [[nodiscard]] Tag tag_for(const Message& reading, const FlowSpec& flow, Serial serial) const;
+    [[nodiscard]] Tag tag_for(const Message& reading, const FlowSpec& flow, Serial serial, Meaning meaning = Meaning::bare_float) const;
 
 private:
     WideCipher cipher_;
 };
 
-/// A sealed message of `flow`. Only a receipt may be `bundled`.
+/// A sealed message of `flow`. Only a receipt may be `bundled`. A payload that states no meaning is a bare float.
 Message make_message(Kind kind, const FlowSpec& flow, Serial serial, const Payload& payload, Instant expires,
                      const MessageKey& key, bool bundled = false);
 

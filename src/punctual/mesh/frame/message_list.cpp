@@ -26,6 +26,13 @@ constexpr std::size_t bare_proof_bits = 2;
 /// Between the flows of a full frame, among some thousands.
 constexpr std::size_t usual_step_bits = 9;
 
+/// Stands for the kind of a command that is `unvouched`, or whose `life_seconds` is over 1. Those two follow, and
+/// then whether it is spare.
+constexpr std::size_t long_command = 3;
+constexpr std::size_t life_seconds_bits = 2;
+static_assert(number(Kind::spare_command) < number(Kind::receipt) + long_command);
+static_assert(longest_life == std::chrono::seconds(1 << life_seconds_bits));
+
 /// A message's head begins with as many zeros as its form's place here.
 enum class Form : std::uint8_t {
     plain,  ///< A brief reading that follows the frame's `Pattern`.
@@ -171,12 +178,20 @@ private:
         out_.put(message.payload.size() - pattern.least_length, pattern.length_bits);
     }
 
+    void put_other_kind(const Message& message) {
+        if (message.life_seconds == 1 && !message.unvouched) return out_.put(number(message.kind) - number(Kind::receipt), 2);
+        out_.put(long_command, 2);
+        out_.put_flag(message.unvouched);
+        out_.put(message.life_seconds - 1U, life_seconds_bits);
+        out_.put_flag(message.is_spare());
+    }
+
     void put_head(const Message& message, Form form) {
         if (form == Form::reading) {
             out_.put(number(message.kind), 2);
             out_.put_flag(message.brief);
         } else if (form == Form::other) {
-            out_.put(number(message.kind) - number(Kind::receipt), 2);
+            put_other_kind(message);
             out_.put_flag(message.whole_serial || message.bundled);
         }
         put_terms(message);
@@ -231,7 +246,7 @@ public:
         Form form = Form::plain;
         while (form != Form::other && !in_.take_flag()) form = static_cast<Form>(number(form) + 1);
         const std::size_t length = form == Form::plain ? take_plain_head(message) : take_head(message, form);
-        if (length > max_payload_bytes || message.kind > Kind::spare_command) return false;
+        if (length > max_payload_bytes) return false;
         if (is_ranked(message.kind, layout_)) take_rank(message);
         take_body(message, length);
         return true;
@@ -269,6 +284,16 @@ private:
         return pattern.least_length + in_.take(pattern.length_bits);
     }
 
+    void take_other_kind(Message& message) {
+        if (const std::uint64_t code = in_.take(2); code != long_command) {
+            message.kind = static_cast<Kind>(number(Kind::receipt) + code);
+        } else {
+            message.unvouched = in_.take_flag();
+            message.life_seconds = static_cast<std::uint8_t>(in_.take(life_seconds_bits) + 1);
+            message.kind = in_.take_flag() ? Kind::spare_command : Kind::command;
+        }
+    }
+
     /// Returns the payload's length, or 0 for a bare proof.
     std::size_t take_head(Message& message, Form form) {
         message.kind = Kind::proof;
@@ -276,7 +301,7 @@ private:
             message.kind = in_.take<Kind>(2);
             message.brief = in_.take_flag();
         } else if (form == Form::other) {
-            message.kind = static_cast<Kind>(number(Kind::receipt) + in_.take(2));
+            take_other_kind(message);
             (message.goes_down() ? message.whole_serial : message.bundled) = in_.take_flag();
         }
         set_terms(message, take_terms(message));

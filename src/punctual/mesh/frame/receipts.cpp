@@ -20,7 +20,7 @@ Instant wanted_by(const Message& message) {
 bool can_join(const Receipts& receipts, const Receipt& next) {
     if (receipts.empty()) return true;
     return receipts.size() < most_bundled && next.serial == receipts.back().serial + 1 &&
-           next.payload.size() == receipts.back().payload.size() &&
+           next.payload.size() == receipts.back().payload.size() && next.meaning == receipts.back().meaning &&
            (receipts.size() + 1) * (1 + next.payload.size()) <= max_payload_bytes &&
            next.at - receipts.front().at <= longest_receipt_hold;
 }
@@ -29,6 +29,7 @@ Message to_message(const Receipts& receipts, const FlowSpec& flow, const Message
     const Receipt& last = receipts.back();
     const bool bundled = receipts.size() > 1;
     Payload body;
+    body.label.meaning = last.meaning;
     if (bundled) put_uint(body, receipts.size(), 1);
     for (const Receipt& receipt : receipts) {
         if (&receipt != &last) put_uint(body, (last.at - receipt.at + bundle_age_unit - 1us) / bundle_age_unit, 1);
@@ -38,7 +39,7 @@ Message to_message(const Receipts& receipts, const FlowSpec& flow, const Message
 }
 
 Receipts receipts_in(const Payload& body, bool bundled, Serial serial, Instant sent) {
-    if (!bundled) return {{serial, body, sent}};
+    if (!bundled) return {{serial, body, sent, body.label.meaning}};
     ByteReader reader(view(body));
     const std::size_t count = reader.take_uint(1);
     if (count < 2 || count > most_bundled || count - 1 > serial || body.size() % count != 0) return {};
@@ -46,7 +47,8 @@ Receipts receipts_in(const Payload& body, bool bundled, Serial serial, Instant s
     for (std::size_t later = count; later-- > 0;) {
         const auto age = static_cast<std::int64_t>(later > 0 ? reader.take_uint(1) : 0);
         const ByteView payload = reader.take(body.size() / count - 1);
-        receipts.push_back({serial - later, {payload.begin(), payload.end()}, sent - age * bundle_age_unit});
+        receipts.push_back(
+            {serial - later, {payload.begin(), payload.end()}, sent - age * bundle_age_unit, body.label.meaning});
     }
     return receipts;
 }

@@ -8,8 +8,9 @@ namespace punctual::mesh {
 /// A valve's word that it has handed a command over.
 struct Receipt {
     Serial serial = 0;
-    Payload payload;
+    PayloadBytes payload;
     Instant at;
+    Meaning meaning = Meaning::bare_float;
 };
 
 inline constexpr std::size_t most_bundled = 3;
@@ -20,7 +21,8 @@ static_assert(longest_receipt_hold <= 255 * bundle_age_unit);
 /// When a message should be at its journey's end. A receipt is of use long after that, but its controller is waiting.
 Instant wanted_by(const Message& message);
 
-/// Receipts that travel as one message, oldest first. Their serials are consecutive and their payloads of one size.
+/// Receipts that travel as one message, oldest first. Their serials are consecutive and their payloads of one size
+/// and meaning.
 using Receipts = Few<Receipt, most_bundled>;
 
 [[nodiscard]] bool can_join(const Receipts& receipts, const Receipt& next);
