@@ -11,6 +11,6 @@ A takeover by bid goes through a majority, so a controller that hears one knows 
 
 **Left.** `take_over` needs no majority. If it is used behind a partition and the valve then loses its flash, the controller on the majority's side is obeyed again.
 
-**Cost.** A valve that restarts can't be commanded from the minority's side of a partition, where nothing is promised anyway. Four bits on a marked command.
+**Cost.** A valve that restarts can't be commanded from the minority's side of a partition, where nothing is promised anyway. The mark is only in the seal, so a valve tries both, which doubles a forger's odds.
 
 **Test.** `LostFence.AValveWithAnEmptyOrOldFlashFirstObeysOnlyAControllerThatHearsMostGateways`.

@@ -62,7 +62,8 @@ TEST_F(LostFence, ACountThatLeavesNoRoomForATermKeepsEveryNewControllerOut) {
 TEST_F(LostFence, AValveWithAnEmptyOrOldFlashFirstObeysOnlyAControllerThatHearsMostGateways) {
     const auto obeys = [&](Serial serial, bool cut_off) {
         commands.clear();
-        root->send_command(now, valve_flow.id, serial, numbered(serial), now + valve_flow.deadline, {.cut_off = cut_off});
+        root->send_command(now, valve_flow.id, serial, numbered(serial), now + valve_flow.deadline,
+                           {.cut_off = cut_off});
         run_for(1s);
         return !commands.empty();
     };

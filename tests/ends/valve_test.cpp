@@ -187,7 +187,7 @@ TEST_F(Commands, AreNotHandedOverAgainAfterARestartWhateverDeadlineTheValvesFile
             run_for(10ms);
             restart_device();
             relay(message);
-            run_for(1100ms);
+            run_for(in_force <= short_life ? 1100ms : 3100ms);
             command(flow, serial + 2);
             run_for(5s);
             EXPECT_THAT(commands, ElementsAre(numbered(serial), numbered(serial + 1), numbered(serial + 2)))
@@ -201,7 +201,7 @@ TEST_F(Commands, CannotBeMadeToSeemYoungerThanARestart) {
     flow.deadline = 4s;
     join();
     Message changed = issued(100);
-    changed.life_seconds = 1;
+    changed.long_lived = false;
     relay(changed);
     EXPECT_THAT(drops.reasons, ElementsAre(DropReason::bad_tag));
 }

@@ -18,7 +18,9 @@ namespace {
 /// A gateway has to guess which of a frame's messages have the new key, so devices take theirs at different times.
 constexpr Duration key_check_period = 4s;
 
-std::invalid_argument no_such_flow(const DeviceSetup& setup) { return std::invalid_argument(setup.device.name + " has no such flow"); }
+std::invalid_argument no_such_flow(const DeviceSetup& setup) {
+    return std::invalid_argument(setup.device.name + " has no such flow");
+}
 
 template <class Test>
 const FlowEntry& flow_where(const DeviceSetup& setup, const Test& test) {
@@ -59,7 +61,7 @@ struct DeviceClient::Parts {
                   options.clock->fresh(),
                   [this](FlowId flow) { return entry_of(setup, flow).name; },
                   setup.former.key,
-[this](FlowId flow) { return formats.at(flow).label().meaning; }},
+                  [this](FlowId flow) { return formats.at(flow).label().meaning; }},
                  *radios.radios().front(), boot_counter, options.opaque_commands ? listener : guard,
                  host::or_ignored(options.drops)),
           key_check(loop, [this, file = absolute(setup_file)] { check_keys(file); }) {

@@ -41,7 +41,8 @@ public:
     [[nodiscard]] const PayloadFormat& format(FlowId flow) const;
 
     /// Takes the flows of a newer setup, and closes those that were removed or whose number names another flow now.
-    /// Such a valve is first given `on_watchdog` and its fail-safe value. Call `open` to put a new or changed flow in force.
+    /// Such a valve is first given `on_watchdog` and its fail-safe value. Call `open` to put a new or changed flow in
+    /// force.
     void set_flows(std::vector<FlowEntry> flows);
     /// As `set_flows`, and also takes their values, watchdog times and fail-safe values. Throws
     /// std::invalid_argument if the device has been replaced, or removed and put back: that takes a new client.

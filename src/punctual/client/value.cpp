@@ -21,6 +21,8 @@ float value_of(const Payload& payload) {
 
 double decimal_value_of(const Payload& payload) { return shortest_decimal(ValueType::float32, value_of(payload)); }
 
-bool is_sound(const Payload& payload) { return !payload.label.outdated && one_float(payload.size()).unpack({payload, Label{}}).fault.empty(); }
+bool is_sound(const Payload& payload) {
+    return !payload.label.outdated && one_float(payload.size()).unpack({payload, Label{}}).fault.empty();
+}
 
 }  // namespace punctual::client

@@ -14,12 +14,14 @@ public:
         : formats_(formats), application_(application) {}
 
     [[nodiscard]] bool accepts(FlowId flow, const Payload& payload) override {
- return formats_.at(flow).refusal(payload).empty() && application_.accepts(flow, payload);
-}
+        return formats_.at(flow).refusal(payload).empty() && application_.accepts(flow, payload);
+    }
     [[nodiscard]] Duration watchdog_time(const FlowSpec& flow) override { return formats_.at(flow.id).watchdog(); }
     [[nodiscard]] std::optional<Payload> fail_safe_value(FlowId flow) override { return formats_.at(flow).fail_safe(); }
     void on_watchdog(Instant now, FlowId flow) override { application_.on_watchdog(now, flow); }
-    void on_fail_safe(Instant now, FlowId flow, const Payload& payload) override { application_.on_fail_safe(now, flow, payload); }
+    void on_fail_safe(Instant now, FlowId flow, const Payload& payload) override {
+        application_.on_fail_safe(now, flow, payload);
+    }
     void on_command(Instant now, FlowId flow, const Payload& payload) override {
         application_.on_command(now, flow, payload);
     }

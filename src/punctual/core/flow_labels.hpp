@@ -13,7 +13,8 @@ public:
     explicit FlowLabels(const Directory& directory) {
         for (const Instrument& instrument : directory.instruments.listed)
             labels_[instrument.flow].meaning = meaning_of(instrument.variables);
-        for (const auto& [flow, range] : directory.ranges) labels_.try_emplace(flow, usual).first->second.limits = range;
+        for (const auto& [flow, range] : directory.ranges)
+            labels_.try_emplace(flow, usual).first->second.limits = range;
     }
 
     [[nodiscard]] Label of(FlowId flow) const {

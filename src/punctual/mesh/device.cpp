@@ -19,7 +19,7 @@ public:
           carrier_(make_carrier(now, {config.station, config.keys, radio, blocks_, *this, drops})),
           keys_({config.keys.device, config.former_key}),
           flow_name_(config.flow_name),
- meaning_(config.meaning),
+          meaning_(config.meaning),
           random_(config.station.random_seed, number(broadcast)),
           flash_(boot_counter),
           drops_(drops),

@@ -61,10 +61,10 @@ public:
         const bool spare = grant.spare && !handling.promised;
         // Clients of 0.3.0 state none.
         const Label label = payload.label.meaning != Meaning::unstated ? payload.label : flow->label;
-        Message command = make_message(spare ? Kind::spare_command : Kind::command, flow->spec, serial,
-                                       {payload, label}, now + life, flow->key);
+        Message command =
+            make_message(spare ? Kind::spare_command : Kind::command, flow->spec, serial, {payload, label}, now + life,
+                         flow->key, false, handling.in_doubt && handling.cut_off);
         command.whole_serial = handling.in_doubt;
-        command.unvouched = handling.in_doubt && handling.cut_off;
         command.unanswered = handling.in_doubt && !handling.answers;
         // A flow on trial gets air, but after the promised ones of its priority.
         if (!handling.promised && command.priority < lowest_priority) ++command.priority;

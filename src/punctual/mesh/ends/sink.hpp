@@ -24,7 +24,7 @@ public:
         FlowSpec spec;
         MessageKey key;
         std::unique_ptr<MessageKey> other_key;  ///< As in `KeyPair`.
-        Label label;  ///< That of the lists in force.
+        Label label;                            ///< That of the lists in force.
     };
 
     /// Is told which grant a sensor holds, with each of its reports.

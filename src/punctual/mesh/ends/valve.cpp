@@ -58,19 +58,26 @@ void Valve::arm_watchdog(Instant now) {
     watchdog_at_ = now + patience();
 }
 
+Contents Valve::open(const Message& command, Meaning meaning) const {
+    Contents contents = context_.key.open(command, flow_, meaning);
+    if (contents.is_of(command.serial) || context_.keys == nullptr) return contents;
+    const std::optional<MessageKey> former = context_.keys->former(flow_.id);
+    return former ? former->open(command, flow_, meaning) : contents;
+}
+
 void Valve::on_command(Instant now, Message command, Meaning meaning) {
     if (!command.whole_serial && next_serial_ > 0) command.serial += (next_serial_ - 1) / serial_block * serial_block;
     const auto place = std::ranges::lower_bound(waiting_, command.serial, {}, &Message::serial);
-    Contents contents = context_.key.open(command, flow_, meaning);
-    if (!contents.is_of(command.serial) && context_.keys != nullptr) {
-        if (const std::optional<MessageKey> former = context_.keys->former(flow_.id))
-            contents = former->open(command, flow_, meaning);
+    Contents contents = open(command, meaning);
+    if (!contents.is_of(command.serial) && command.whole_serial) {
+        command.unvouched = true;
+        contents = open(command, meaning);
     }
     command.payload = contents.payload;
     if (!contents.is_of(command.serial)) doubt_.on_noise();
     if (!contents.is_of(command.serial) || !doubt_.on_fit()) {
         context_.drops.on_drop(flow_.id, DropReason::bad_tag);
-    } else if (command.expires - std::chrono::seconds(command.life_seconds) < device_started_) {
+    } else if (command.expires - (command.long_lived ? longest_life : short_life) < device_started_) {
         // It may have been obeyed before the restart. The deadline in this device's file says nothing of its age.
         context_.drops.on_drop(flow_.id, DropReason::sent_before_start);
     } else if (command.serial < next_serial_) {

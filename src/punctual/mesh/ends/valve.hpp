@@ -38,6 +38,7 @@ private:
     };
 
     [[nodiscard]] Instant release_time(const Message& command) const;
+    [[nodiscard]] Contents open(const Message& command, Meaning meaning) const;
     bool write_fence(Serial serial);
     void hand_over(Instant now, const Command& command);
     void give_receipt(Instant now, const Command& command);

@@ -58,6 +58,9 @@ inline constexpr Duration hurry_time = 250ms;
 enum class Life : std::uint8_t { any, to_128_ms, to_256_ms };
 inline constexpr Duration brief_time_unit = 500us;
 
+/// Most commands set out with no more life than this. From that, a valve can tell those older than its own start.
+inline constexpr Duration short_life = 1s;
+
 /// A message as it travels from hop to hop.
 struct Message {
     Kind kind = Kind::reading;
@@ -65,9 +68,9 @@ struct Message {
     Tenure tenure = Tenure::single;
     std::uint8_t q_class = 0;
     Life life = Life::any;
-    /// A command set out with no more life than this. So a valve can tell whether it is older than the valve's start.
-    std::uint8_t life_seconds = 1;
-    bool unvouched = false;     ///< A command with its whole serial, from a controller that is `cut_off`.
+    /// A command that may have set out with over `short_life`. The air has no code for a spare one that did not.
+    bool long_lived = false;
+    bool unvouched = false;  ///< A command with its whole serial, whose controller is `cut_off`. Only its seal says so.
     bool whole_serial = false;  ///< A command whose valve may not know the serial's block.
     bool bundled = false;       ///< A receipt for several commands: see receipts.hpp.
     bool urgent = false;        ///< No hop waits for company for it, or for a command's receipt.

@@ -25,7 +25,7 @@ WideCipher::Tweak tweak_of(const Message& message, const FlowSpec& flow, Meaning
     message.goes_down() ? put_uint(tweak, message.serial, 8) : put_uint(tweak, message.serial % serial_page, 1);
     // A gateway works a reading's age out from its time left, so it must know the same deadline as the device.
     if (message.is_reading()) put_uint(tweak, static_cast<std::uint64_t>(life_of(family, flow).count()), 3);
-    if (message.goes_down()) put_uint(tweak, message.life_seconds, 1);
+    if (message.goes_down()) put_uint(tweak, (message.long_lived ? 1 : 0) | (message.unvouched ? 2 : 0), 1);
     // A device with an old file must still be able to show that it is alive.
     if (message.kind != Kind::proof) put_uint(tweak, number(meaning), sizeof meaning);
     return tweak;
@@ -113,7 +113,7 @@ Contents MessageKey::open(const Message& message, const FlowSpec& flow, Meaning 
 }
 
 Message make_message(Kind kind, const FlowSpec& flow, Serial serial, const Payload& payload, Instant expires,
-                     const MessageKey& key, bool bundled) {
+                     const MessageKey& key, bool bundled, bool unvouched) {
     const auto* q_class = std::lower_bound(q_classes.begin(), q_classes.end() - 1, flow.q);
     Message message{.kind = kind,
                     .priority = std::min(flow.priority, lowest_priority),
@@ -125,8 +125,8 @@ Message make_message(Kind kind, const FlowSpec& flow, Serial serial, const Paylo
                     .expires = expires,
                     .payload = payload};
     message.whole_serial = message.goes_down();
-    if (message.goes_down())
-        message.life_seconds = static_cast<std::uint8_t>(std::max(std::chrono::ceil<std::chrono::seconds>(life_of(kind, flow)), 1s).count());
+    message.long_lived = message.goes_down() && (message.is_spare() || life_of(kind, flow) > short_life);
+    message.unvouched = unvouched;
     key.seal(message, flow, std::max(payload.label.meaning, Meaning::bare_float));
     return message;
 }

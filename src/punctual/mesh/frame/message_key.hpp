@@ -41,16 +41,19 @@ public:
     /// Enciphers the payload and sets the tag. The message must have its whole serial.
     void seal(Message& message, const FlowSpec& flow, Meaning meaning = Meaning::bare_float) const;
     /// A command must have its whole serial again. Of any other, the bits of a brief one are enough.
-    [[nodiscard]] Contents open(const Message& message, const FlowSpec& flow, Meaning meaning = Meaning::bare_float) const;
+    [[nodiscard]] Contents open(const Message& message, const FlowSpec& flow,
+                                Meaning meaning = Meaning::bare_float) const;
     /// The tag that a sealed message, other than a command, has if this is its serial. No two traces give the same.
-    [[nodiscard]] Tag tag_for(const Message& reading, const FlowSpec& flow, Serial serial, Meaning meaning = Meaning::bare_float) const;
+    [[nodiscard]] Tag tag_for(const Message& reading, const FlowSpec& flow, Serial serial,
+                              Meaning meaning = Meaning::bare_float) const;
 
 private:
     WideCipher cipher_;
 };
 
-/// A sealed message of `flow`. Only a receipt may be `bundled`. A payload that states no meaning is a bare float.
+/// A sealed message of `flow`. Only a receipt may be `bundled`, and only a command `unvouched`. A payload that states
+/// no meaning is a bare float.
 Message make_message(Kind kind, const FlowSpec& flow, Serial serial, const Payload& payload, Instant expires,
-                     const MessageKey& key, bool bundled = false);
+                     const MessageKey& key, bool bundled = false, bool unvouched = false);
 
 }  // namespace punctual::mesh

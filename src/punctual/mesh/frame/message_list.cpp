@@ -26,12 +26,8 @@ constexpr std::size_t bare_proof_bits = 2;
 /// Between the flows of a full frame, among some thousands.
 constexpr std::size_t usual_step_bits = 9;
 
-/// Stands for the kind of a command that is `unvouched`, or whose `life_seconds` is over 1. Those two follow, and
-/// then whether it is spare.
-constexpr std::size_t long_command = 3;
-constexpr std::size_t life_seconds_bits = 2;
-static_assert(number(Kind::spare_command) < number(Kind::receipt) + long_command);
-static_assert(longest_life == std::chrono::seconds(1 << life_seconds_bits));
+/// Stands for the kind of a command that is `long_lived` and not spare.
+constexpr Kind long_command{number(Kind::spare_command) + 1};
 
 /// A message's head begins with as many zeros as its form's place here.
 enum class Form : std::uint8_t {
@@ -178,20 +174,13 @@ private:
         out_.put(message.payload.size() - pattern.least_length, pattern.length_bits);
     }
 
-    void put_other_kind(const Message& message) {
-        if (message.life_seconds == 1 && !message.unvouched) return out_.put(number(message.kind) - number(Kind::receipt), 2);
-        out_.put(long_command, 2);
-        out_.put_flag(message.unvouched);
-        out_.put(message.life_seconds - 1U, life_seconds_bits);
-        out_.put_flag(message.is_spare());
-    }
-
     void put_head(const Message& message, Form form) {
         if (form == Form::reading) {
             out_.put(number(message.kind), 2);
             out_.put_flag(message.brief);
         } else if (form == Form::other) {
-            put_other_kind(message);
+            const Kind kind = message.kind == Kind::command && message.long_lived ? long_command : message.kind;
+            out_.put(number(kind) - number(Kind::receipt), 2);
             out_.put_flag(message.whole_serial || message.bundled);
         }
         put_terms(message);
@@ -284,16 +273,6 @@ private:
         return pattern.least_length + in_.take(pattern.length_bits);
     }
 
-    void take_other_kind(Message& message) {
-        if (const std::uint64_t code = in_.take(2); code != long_command) {
-            message.kind = static_cast<Kind>(number(Kind::receipt) + code);
-        } else {
-            message.unvouched = in_.take_flag();
-            message.life_seconds = static_cast<std::uint8_t>(in_.take(life_seconds_bits) + 1);
-            message.kind = in_.take_flag() ? Kind::spare_command : Kind::command;
-        }
-    }
-
     /// Returns the payload's length, or 0 for a bare proof.
     std::size_t take_head(Message& message, Form form) {
         message.kind = Kind::proof;
@@ -301,7 +280,9 @@ private:
             message.kind = in_.take<Kind>(2);
             message.brief = in_.take_flag();
         } else if (form == Form::other) {
-            take_other_kind(message);
+            const auto kind = static_cast<Kind>(number(Kind::receipt) + in_.take(2));
+            message.kind = kind == long_command ? Kind::command : kind;
+            message.long_lived = kind == long_command || kind == Kind::spare_command;
             (message.goes_down() ? message.whole_serial : message.bundled) = in_.take_flag();
         }
         set_terms(message, take_terms(message));
