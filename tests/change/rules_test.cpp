@@ -1,10 +1,10 @@
-#include "punctual/change/rules.hpp"
+#include "punctual/live/provisioning/change_rules.hpp"
 
 #include <gtest/gtest.h>
 
 #include "punctual/core/membership.hpp"
 
-namespace punctual::change {
+namespace punctual::live {
 namespace {
 
 TEST(Rules, APlantOfOneGatewayTakesNoChangeWhileItRuns) {
@@ -29,4 +29,4 @@ TEST(Rules, NewChannelsMustHaveOneOfEveryListThatADeviceMayHave) {
 }
 
 }  // namespace
-}  // namespace punctual::change
+}  // namespace punctual::live

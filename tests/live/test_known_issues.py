@@ -16,18 +16,6 @@ class KnownIssues(ServingTest):
         eventually(lambda: self.start("modbus", "--map").communicate()[0])
 
     @unittest.expectedFailure
-    def test_known_issue_a_restart_keeps_the_old_row_of_one_that_was_not_granted(self) -> None:
-        self.start("air", self.plant, "--folder", self.provision() / "air")
-        self.start_gateways()
-        (self.plant / "flows.csv").write_text(FLOWS.replace("PT-1,up,200,500", "PT-1,up,200,2"))
-        device = self.state / "devices/PT-1.device"
-        granted = device.read_bytes()
-        self.punctual("apply", self.plant, "--watch", "6", status=1)
-        self.assertEqual(device.read_bytes(), granted)
-        self.provision_again()
-        self.assertEqual(device.read_bytes(), granted, "after provisioning")
-
-    @unittest.expectedFailure
     def test_known_issue_an_air_that_plays_events_hears_a_new_device(self) -> None:
         self.scenario.write_text('duration_s = 600\n[[event]]\nat_s = 500\ntype = "loss"\ndrop = 0.1\n')
         self.start("air", self.plant, self.scenario, "--folder", self.provision() / "air")

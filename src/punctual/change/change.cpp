@@ -2,12 +2,13 @@
 
 #include <fmt/format.h>
 
-#include "punctual/change/rules.hpp"
 #include "punctual/core/lineage.hpp"
 #include "punctual/core/membership.hpp"
 #include "punctual/host/setup_file.hpp"
+#include "punctual/live/provisioning/change_rules.hpp"
 #include "punctual/live/provisioning/consult.hpp"
 #include "punctual/live/provisioning/device_files.hpp"
+#include "punctual/live/provisioning/held_back.hpp"
 #include "punctual/live/provisioning/plant_numbers.hpp"
 #include "punctual/live/provisioning/provision.hpp"
 #include "punctual/live/provisioning/sites.hpp"
@@ -58,6 +59,13 @@ net::Descriptor lock(const live::StateFolder& state) {
     return live::lock_for_change(state);
 }
 
+/// A state folder from a backup may name none of the gateways that run.
+client::Addresses with_those_of(const live::StateFolder& state, client::Addresses given) {
+    client::Addresses all = client::read_addresses(state.root / client::addresses_file);
+    all.gateways.merge(given.gateways);
+    return all;
+}
+
 /// Without one, no number is known to be free, and no change could be confirmed.
 void require_majority(const live::GatewayLists& lists, const Directory& known, bool recalls_leaver) {
     const live::Voters members = lists.members(known);
@@ -82,8 +90,8 @@ Change::Change(net::Loop& loop, live::StateFolder state, net::Credential command
     : options_(std::move(options)),
       state_(std::move(state)),
       lock_(lock(state_)),
-      trial_(loop, {client::read_addresses(state_.root / client::addresses_file), std::move(commander)}),
-      administrator_(loop, state_),
+      trial_(loop, {with_those_of(state_, options_.addresses), std::move(commander)}),
+      administrator_(loop, state_, options_.addresses),
       loaded_(std::move(loaded)) {
     const bool dry_run = options_.dry_run;
     administrator_.follow(trial_.directory());
@@ -98,7 +106,7 @@ Change::Change(net::Loop& loop, live::StateFolder state, net::Credential command
     const Directory written = load_numbering(state_.root / live::numbering_file).directory;
     files_outdated_ = live::devices_lack_keys(state_, known_.directory) ||
                       written.version != known_.directory.version || !same_lists(written, known_.directory);
-    Mistakes impossible = impossible_changes(running_, loaded_.directory);
+    Mistakes impossible = live::impossible_changes(running_, loaded_.directory);
     // `provision` may have changed them in the folders alone. Those must not reach the running plant in one leap.
     if (const std::set<std::string> in_force = gateway_names(running_);
         known_.directory.membership.steps == running_.membership.steps && gateway_names(known_.directory) != in_force) {
@@ -127,9 +135,10 @@ void Change::discount_open_trial() {
     const Directory before = host::read_setup<OpenTrial>(file).before;
     for (const FlowEntry& old : before.flows) {
         const auto now = std::ranges::find(running_.flows, old.name, &FlowEntry::name);
-        if (now == running_.flows.end() || now->spec.id != old.spec.id || !is_harder(old.spec, now->spec)) continue;
+        if (now == running_.flows.end() || now->spec.id != old.spec.id || !live::is_harder(old.spec, now->spec))
+            continue;
         left_on_trial_[old.spec.id] = now->spec;
-        put_back(running_, static_cast<std::size_t>(now - running_.flows.begin()), before, old);
+        live::put_back(running_, static_cast<std::size_t>(now - running_.flows.begin()), before, old);
     }
 }
 
@@ -139,7 +148,7 @@ void Change::take_channels(Mistakes& impossible) {
     ChannelList present = known_.directory.band;
     if (options_.files_copied) present.earlier.clear();
     const ChannelList next = with_channels(present, first, options_.channels);
-    if (next.changes > present.changes) check_channels(next, impossible);
+    if (next.changes > present.changes) live::check_channels(next, impossible);
     loaded_.directory.band = next;
     if (next.changes == running_.band.changes) return;
     changed_channels_ = fmt::format("~ channels [{}] -> [{}]",
@@ -169,16 +178,17 @@ Outcome Change::apply(Duration watch) {
     for (std::size_t row = 0; row < wanted_.flows.size(); ++row) {
         const FlowSpec& flow = wanted_.flows[row].spec;
         const auto old = before_.find(flow.id);
-        if (old != before_.end() && is_harder(old->second.spec, flow)) {
+        if (old != before_.end() && live::needs_trial(running_, old->second, flow)) {
             // It may have worked for months since, so it goes back only if it fails.
             const auto tried = left_on_trial_.find(flow.id);
-            const bool in_force = tried != left_on_trial_.end() && !is_harder(tried->second, flow);
+            const bool in_force = tried != left_on_trial_.end() && !live::is_harder(tried->second, flow);
             in_force ? resumed.push_back(row) : void(held_.insert(row));
         }
         // A valve is admitted by the controller that commands it, and it has none yet.
         if (old == before_.end() && flow.direction == Direction::up) added.push_back(row);
     }
 
+    note_ungranted();
     // A stolen device's removal must not wait for another row's trial.
     Outcome outcome;
     put_in_force(outcome, recall(known_.directory, gateway_names(wanted_), administrator_.reports()));
@@ -190,6 +200,7 @@ Outcome Change::apply(Duration watch) {
     std::vector<std::size_t> on_trial = screen(watch, outcome);
     on_trial.insert(on_trial.end(), resumed.begin(), resumed.end());
     try_out(std::move(on_trial), watch, outcome);
+    note_ungranted();
 
     trial_.await_admission(ids_of(added), watch);
     for (const std::size_t row : added) {
@@ -213,7 +224,7 @@ std::vector<std::size_t> Change::screen(Duration watch, Outcome& outcome) {
         const FlowSpec& old = before_.at(flow.id).spec;
         if (trial_.interrupted()) {
             keep(row, stopped_text, outcome);
-        } else if (std::string why = is_tighter(old, flow) ? trial_.obstacle(old, flow) : ""; !why.empty()) {
+        } else if (std::string why = live::is_tighter(old, flow) ? trial_.obstacle(old, flow) : ""; !why.empty()) {
             keep(row, std::move(why), outcome);
         } else {
             held_.erase(row);
@@ -265,6 +276,12 @@ void Change::close_trial() const {
     if (fs::remove(file)) net::sync_folder_of(file);
 }
 
+void Change::note_ungranted() const {
+    live::Ungranted ungranted{.needed_gateways = needed_gateways_};
+    for (const std::size_t row : held_) ungranted.flows.push_back(wanted_.flows[row]);
+    live::note_ungranted(state_, ungranted);
+}
+
 void Change::keep(std::size_t row, std::string reason, Outcome& outcome) {
     held_.insert(row);
     outcome.kept.push_back({wanted_.flows[row].name, "kept", std::move(reason)});
@@ -295,6 +312,8 @@ void Change::change_gateways(Duration watch, Outcome& outcome) {
     std::string proven;
     const auto keep_gateway = [&](const std::string& gateway, const std::string& why) {
         wanted.insert(gateway);
+        needed_gateways_.push_back(gateway);
+        note_ungranted();
         outcome.unfinished =
             fmt::format("{} stays, since {}. To remove it all the same, switch it off first", gateway, why);
     };
@@ -346,7 +365,7 @@ void Change::change_gateways(Duration watch, Outcome& outcome) {
 void Change::put_in_force(Outcome& outcome, const std::optional<GatewayStep>& step) {
     Plant plant = loaded_;
     for (const std::size_t row : held_)
-        put_back(plant.directory, row, running_, before_.at(wanted_.flows[row].spec.id));
+        live::put_back(plant.directory, row, running_, before_.at(wanted_.flows[row].spec.id));
     // A controller may have proposed a change during the watch.
     known_ = catch_up(known_, trial_.directory());
     std::set<std::string> gateways = gateway_names(known_.directory);
@@ -355,7 +374,7 @@ void Change::put_in_force(Outcome& outcome, const std::optional<GatewayStep>& st
         step->is_listed ? void(gateways.insert(step->gateway)) : void(gateways.erase(step->gateway));
         plant.directory.membership = after(*step, known_.directory, new_addresses_.value().of(step->gateway));
     }
-    list_gateways(plant, gateways, known_, state_);
+    live::list_gateways(plant, gateways, known_, state_);
     const Numbering next = renumber(plant.directory, known_);
     // The version is higher too if a change was cut short between the devices' files and the gateways.
     if (!std::exchange(files_outdated_, false) && next.directory.version == trial_.directory().version)

@@ -59,6 +59,7 @@ private:
     void try_out(std::vector<std::size_t> rows, Duration watch, Outcome& outcome);
     void open_trial(const std::vector<std::size_t>& rows) const;
     void close_trial() const;
+    void note_ungranted() const;
     void keep(std::size_t row, std::string reason, Outcome& outcome);
     void change_gateways(Duration watch, Outcome& outcome);
     void await_channels(Outcome& outcome);
@@ -78,6 +79,7 @@ private:
     std::map<FlowId, FlowEntry> before_;
     std::map<FlowId, FlowSpec> left_on_trial_;  ///< As they are in force.
     std::set<std::size_t> held_;                ///< The rows that are put in force as they were before.
+    std::vector<std::string> needed_gateways_;  ///< They stay, though their rows are gone.
     std::vector<Difference> differences_;
     std::string changed_channels_;
     std::optional<NewAddresses> new_addresses_;

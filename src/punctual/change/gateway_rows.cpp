@@ -5,31 +5,9 @@
 #include <algorithm>
 
 #include "punctual/core/membership.hpp"
-#include "punctual/live/provisioning/sites.hpp"
 #include "punctual/plant/words.hpp"
 
 namespace punctual::change {
-
-void list_gateways(Plant& loaded, const std::set<std::string>& names, const Numbering& known,
-                   const live::StateFolder& state) {
-    std::vector<DeviceEntry>& rows = loaded.directory.devices;
-    std::size_t free_address = rows.size();
-    std::set<std::string> missing = names;
-    for (auto row = std::ssize(rows); row-- > 0;) {
-        const auto place = rows.begin() + row;
-        if (place->role != Role::gateway || missing.erase(place->name) > 0) continue;
-        rows.erase(place);
-        loaded.positions.erase(loaded.positions.begin() + row);
-    }
-    for (const std::string& name : missing) {
-        rows.push_back(
-            {name, static_cast<Address>(free_address++), Role::gateway, known.hardware.at(folded(name)).listed});
-        const live::Sites sites = live::read_sites(state.air());
-        const auto site = std::ranges::find(sites.devices, name, &DeviceEntry::name);
-        loaded.positions.push_back(site != sites.devices.end() ? sites.positions.at(site - sites.devices.begin())
-                                                               : std::nullopt);
-    }
-}
 
 NewAddresses::NewAddresses(const live::StateFolder& state, const std::set<std::string>& names,
                            const client::Addresses& given) {

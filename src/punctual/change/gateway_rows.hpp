@@ -5,15 +5,10 @@
 
 #include "punctual/client/access.hpp"
 #include "punctual/live/provisioning/state_folder.hpp"
-#include "punctual/plant/numbering.hpp"
 #include "punctual/plant/plant.hpp"
 
-// What a change of gateways means for a plant's files and its state folder.
+// What a change of gateways means for a plant's addresses and its state folder.
 namespace punctual::change {
-
-/// Leaves `loaded` with just these gateways. One whose row is gone is as `known` and the air last had it.
-void list_gateways(Plant& loaded, const std::set<std::string>& names, const Numbering& known,
-                   const live::StateFolder& state);
 
 /// Where the gateways that are to be added will listen.
 class NewAddresses {

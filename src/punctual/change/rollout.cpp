@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "punctual/core/membership.hpp"
+#include "punctual/live/provisioning/held_back.hpp"
 #include "punctual/live/provisioning/provision.hpp"
 #include "punctual/live/provisioning/started_settings.hpp"
 
@@ -10,11 +10,7 @@ namespace punctual::change {
 
 Rollout roll_out(live::Administrator& administrator, const live::StateFolder& state, Plant loaded) {
     client::Addresses addresses = client::read_addresses(state.root / client::addresses_file);
-    for (const auto& [gateway, text] : loaded.directory.membership.endpoints) {
-        if (const auto endpoint = net::parse_endpoint(text)) addresses.gateways.emplace(gateway, *endpoint);
-    }
-    const std::set<std::string> listed = gateway_names(loaded.directory);
-    std::erase_if(addresses.gateways, [&](const auto& each) { return !listed.contains(each.first); });
+    live::follow_lists(addresses, loaded.directory, state);
     const live::GatewaySetup started = provisioned_setup(state);
     loaded.radio.hardware = started.hardware;
     if (loaded.directory.band.changes > 0) loaded.radio.hardware.channels = loaded.directory.band.channels;

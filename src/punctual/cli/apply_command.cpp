@@ -33,7 +33,7 @@ void print_json(const Lines& differences, const change::Outcome& outcome, const 
     }
     if (!outcome.unfinished.empty()) json["unfinished"] = outcome.unfinished;
     if (!edited.empty()) json["needs_restart"] = edited;
-    fmt::print("{}\n", json.dump());
+    fmt::print("{}\n", json.dump(-1, ' ', false, Json::error_handler_t::replace));
 }
 
 void print_text(const Lines& differences, const change::Outcome& outcome, const Lines& edited) {

@@ -3,6 +3,7 @@
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/shared_options.hpp"
 #include "punctual/live/provisioning/consult.hpp"
+#include "punctual/live/provisioning/held_back.hpp"
 #include "punctual/live/provisioning/origin.hpp"
 #include "punctual/live/provisioning/provision.hpp"
 #include "punctual/live/provisioning/revoked_list.hpp"
@@ -25,12 +26,16 @@ public:
 
     ExitStatus run() override {
         Plant plant = options_.plant.load();
-        const client::Addresses addresses = client::read_addresses(addresses_);
+        client::Addresses addresses = client::read_addresses(addresses_);
         const live::StateLease lease(state_ ? live::StateFolder{*state_}
                                             : live::usual_state_folder(options_.plant.folder));
-        live::consult_gateways(lease.folder(),
-                               {.loaded = plant.directory, .addresses = addresses, .recover = recover_});
-        live::provision(lease.folder(), plant, addresses);
+        const net::Descriptor lock = live::lock_for_change(lease.folder());
+        const std::set<std::string> running = live::consult_gateways(
+            lease.folder(), {.loaded = plant.directory, .addresses = addresses, .recover = recover_});
+        for (const std::string& held : live::hold_back(lease.folder(), running, plant, addresses, recover_))
+            fmt::print(stderr, "{}\n", held);
+        live::provision(lease.folder(), plant, addresses,
+                        recover_ && running.empty() ? live::Stores::lost : live::Stores::kept);
         live::note_origin(lease.folder(), options_.plant.folder);
         live::note_settings(lease.folder(), options_.plant.folder, options_.plant.overrides);
         live::keep_revoked_copy(lease.folder());

@@ -1,8 +1,14 @@
 #include "punctual/client/gateway_dialer.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "punctual/core/membership.hpp"
+#include "punctual/host/log_line.hpp"
+#include "punctual/net/credential_file.hpp"
+#include "punctual/net/files.hpp"
+#include "punctual/plant/plant.hpp"
 
 namespace punctual::client {
 namespace {
@@ -10,11 +16,46 @@ namespace {
 /// Longer than a gateway's planned restart, after which it must be found at once.
 constexpr Duration turn = 500ms;
 
+/// A file that is absent or damaged names none. The client then writes it again.
+Addresses read_added(const std::filesystem::path& file) {
+    try {
+        return read_addresses(file);
+    } catch (const BadInput&) {
+        return {};
+    }
+}
+
 }  // namespace
 
 void GatewayDialer::start(const std::set<std::string>& at_once) {
     for (const auto& [gateway, endpoint] : access_.addresses.gateways)
         dial(gateway, endpoint, at_once.contains(gateway));
+    if (const auto file = added_file()) {
+        for (const auto& [gateway, endpoint] : read_added(*file).gateways) dial(gateway, endpoint, false);
+    }
+}
+
+std::optional<std::filesystem::path> GatewayDialer::added_file() const {
+    if (!own_name_.empty() || !access_.credential.file) return std::nullopt;
+    return access_.credential.file->path().parent_path() / "added-gateways.toml";
+}
+
+void GatewayDialer::keep_added() const {
+    Addresses added;
+    for (const auto& [gateway, text] : followed_.endpoints) {
+        const auto endpoint = net::parse_endpoint(text);
+        if (endpoint && !access_.addresses.gateways.contains(gateway)) added.gateways[gateway] = *endpoint;
+    }
+    const auto file = added_file();
+    try {
+        if (file && read_added(*file).gateways != added.gateways)
+            net::write_private_file(*file, to_toml(added), net::Sync::no);
+    } catch (const std::system_error& error) {
+        host::log_line(
+            fmt::format("the plant has gateways that this client's folder does not name, and it can't keep their "
+                        "addresses ({}): copy {} from the state folder",
+                        error.what(), addresses_file));
+    }
 }
 
 void GatewayDialer::follow(const Directory& directory) {
@@ -28,6 +69,7 @@ void GatewayDialer::follow(const Directory& directory) {
     for (const auto& [gateway, text] : followed_.endpoints) {
         if (const auto endpoint = net::parse_endpoint(text)) dial(gateway, *endpoint, false);
     }
+    keep_added();
 }
 
 void GatewayDialer::dial(const std::string& gateway, const net::Endpoint& endpoint, bool at_once) {

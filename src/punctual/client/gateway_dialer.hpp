@@ -10,6 +10,7 @@
 namespace punctual::client {
 
 /// Keeps a link to each gateway: at first those in the access folder, and then those that the directory adds.
+/// A client keeps the addresses of those in its folder, for its next start.
 class GatewayDialer {
 public:
     /// A gateway passes its `own_name`, so that it and each peer keep only one link between them.
@@ -31,6 +32,9 @@ private:
         bool has_left = false;
     };
 
+    /// None for a gateway, whose store has the lists, nor for a credential that has no folder.
+    [[nodiscard]] std::optional<std::filesystem::path> added_file() const;
+    void keep_added() const;
     void dial(const std::string& gateway, const net::Endpoint& endpoint, bool at_once);
 
     net::Loop& loop_;

@@ -52,7 +52,9 @@ Numbering catch_up(const Numbering& own, const Directory& running, std::uint32_t
 /// Makes the directory's past agree with the rest.
 void write_past(Numbering& numbering);
 
-/// JSON, with a format version.
+/// The version of the format that `to_text` writes.
+int numbering_format();
+/// JSON.
 std::string to_text(const Numbering& numbering);
 /// Throws BadInput, which names `source`.
 Numbering parse_numbering(std::string_view text, const std::string& source);

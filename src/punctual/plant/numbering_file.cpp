@@ -143,6 +143,8 @@ Numbering parse_numbering(std::string_view text, const std::string& source) {
     return numbering;
 }
 
+int numbering_format() { return format_version; }
+
 Numbering load_numbering(const std::filesystem::path& file) {
     if (!std::filesystem::exists(file)) return {};
     Mistakes mistakes;

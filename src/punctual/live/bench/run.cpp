@@ -5,10 +5,12 @@
 #include <list>
 #include <nlohmann/json.hpp>
 
+#include "punctual/host/log_line.hpp"
 #include "punctual/live/bench/parts.hpp"
 #include "punctual/live/bench/supervisor.hpp"
 #include "punctual/live/provisioning/boot_counts.hpp"
 #include "punctual/live/provisioning/consult.hpp"
+#include "punctual/live/provisioning/held_back.hpp"
 #include "punctual/live/provisioning/origin.hpp"
 #include "punctual/live/provisioning/provision.hpp"
 #include "punctual/live/provisioning/revoked_list.hpp"
@@ -125,9 +127,14 @@ Report run_plant(const RunSettings& settings, Plant plant, const Scenario& scena
     const StateLease lease = lease_for(settings);
     const StateFolder& state = lease.folder();
     std::list<net::PortReservation> ports;
-    const client::Addresses addresses = settings.addresses ? client::read_addresses(*settings.addresses)
-                                                           : free_addresses(state, plant.directory, ports);
-    consult_gateways(state, {plant.directory, addresses, gateways_started_here(settings, plant.directory), true});
+    client::Addresses addresses = settings.addresses ? client::read_addresses(*settings.addresses)
+                                                     : free_addresses(state, plant.directory, ports);
+    const std::set<std::string> running =
+        consult_gateways(state, {plant.directory, addresses, gateways_started_here(settings, plant.directory), true});
+    // A scenario's events and record go by the rows of the files.
+    if (!settings.scenario_file) {
+        for (const std::string& held : hold_back(state, running, plant, addresses)) host::log_line(held);
+    }
     provision(state, plant, addresses);
     note_origin(state, settings.plant_folder);
     note_settings(state, settings.plant_folder, settings.overrides);

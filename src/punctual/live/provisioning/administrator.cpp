@@ -159,6 +159,8 @@ void Administrator::on_link_message(Instant /*now*/, LinkId link, ByteView messa
                    [&](wire::Lists& lists) {
                        if (!std::exchange(from.was_reminded, true) && remind(link, lists)) return;
                        from.has_read = true;
+                       // The state folder may be from before some gateways were added.
+                       if (lists.directory.version > lists_.version()) follow(lists.directory);
                        lists_.add(from.gateway, std::move(lists));
                    },
                    [&](wire::RenewalState& state) { renewals_[from.gateway] = std::move(state); },

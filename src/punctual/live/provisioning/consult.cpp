@@ -62,9 +62,9 @@ Numbering learn(const StateFolder& state, const GatewayLists& lists) {
     return with_lists(known_numbering(state), lists);
 }
 
-void consult_gateways(const StateFolder& state, const Provisioning& next) {
+std::set<std::string> consult_gateways(const StateFolder& state, const Provisioning& next) {
     const Numbering known = known_numbering(state);
-    if (known.directory.version == 0) return;
+    if (known.directory.version == 0) return {};
     GatewayLists lists;
     std::set<std::string> local = local_gateways(state);
     local.insert(next.started_here.begin(), next.started_here.end());
@@ -73,8 +73,12 @@ void consult_gateways(const StateFolder& state, const Provisioning& next) {
         lists = Administrator(loop, state, next.addresses).read(known.directory);
     }
     if (!lists.is_complete(lists.members(known.directory))) recall_renewals(state);
+    std::set<std::string> running = lists.gateways();
     // This may be the plant's first start, although a gateway elsewhere answers already.
-    if (next.restart && !is_edit(next.loaded, known)) return record_keys(state, lists.keys());
+    if (next.restart && !is_edit(next.loaded, known)) {
+        record_keys(state, lists.keys());
+        return running;
+    }
     note_answers(state, lists);
     if (next.recover) note_founded(state);
     if (is_edit(next.loaded, known)) {
@@ -89,6 +93,7 @@ void consult_gateways(const StateFolder& state, const Provisioning& next) {
             fmt::join(lists.unread(members), ", ")));
     }
     if (learnt != known) save_numbering(state, learnt);
+    return running;
 }
 
 void learn_revoked(const StateFolder& state) {

@@ -33,6 +33,12 @@ const Directory& GatewayLists::directory() const {
     return directory_;
 }
 
+std::set<std::string> GatewayLists::gateways() const {
+    std::set<std::string> names;
+    for (const auto& [name, whole] : whole_) names.insert(name);
+    return names;
+}
+
 Voters GatewayLists::members(const Directory& known) const {
     return Voters(directory_.version > 0 ? directory_ : known);
 }

@@ -30,6 +30,8 @@ public:
     [[nodiscard]] const std::set<std::string>& revoked() const { return revoked_; }
     [[nodiscard]] std::uint32_t flows_used() const { return flows_used_; }
     [[nodiscard]] const PlantKeys& keys() const { return keys_; }
+    /// Those that have been read.
+    [[nodiscard]] std::set<std::string> gateways() const;
     [[nodiscard]] bool empty() const { return whole_.empty(); }
 
     /// The voters that the newest lists name. `known` stands in if none has been read.

@@ -15,7 +15,13 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::optional<Path> numbering_copy(const StateFolder& state) { return outside_copy(state, "numbering", ".json"); }
+/// Releases up to this format shared one copy.
+constexpr int last_shared_format = 4;
+
+/// Each later format has its own, so that an earlier release can still start from its backup.
+std::optional<Path> numbering_copy(const StateFolder& state, int format) {
+    return outside_copy(state, "numbering", format > last_shared_format ? fmt::format(".{}.json", format) : ".json");
+}
 
 /// Provisioning writes them only after the files that they are made from.
 bool has_parts(const StateFolder& state) {
@@ -42,7 +48,9 @@ Numbering known_numbering(const StateFolder& state) {
     require_sources(state);
     Numbering numbering = load_numbering(state.root / numbering_file);
     std::error_code unreadable;
-    if (const auto copy = numbering_copy(state); copy && fs::exists(*copy, unreadable)) {
+    for (int format = numbering_format(); format >= last_shared_format; --format) {
+        const std::optional<Path> copy = numbering_copy(state, format);
+        if (!copy || !fs::exists(*copy, unreadable)) continue;
         Numbering outside = load_numbering(*copy);
         // One that clashes is of another copy of the folder, and not of a later time of this one.
         if (outside.directory.version > numbering.directory.version &&
@@ -63,7 +71,7 @@ Numbering known_numbering(const StateFolder& state) {
 void save_numbering(const StateFolder& state, const Numbering& numbering) {
     const std::string text = to_text(numbering);
     net::write_private_file(state.root / numbering_file, text);
-    const auto copy = numbering_copy(state);
+    const auto copy = numbering_copy(state, numbering_format());
     // Every backup has the first version.
     if (!copy || numbering.directory.version <= 1) return;
     try {

@@ -24,11 +24,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// For files that the next provisioning would write again, were they lost.
 /// Returns whether the file had to be written.
 bool refresh(const Path& file, const std::string& text) {
     if (fs::exists(file) && net::read_file(file) == text) return false;
-    net::write_private_file(file, text, net::Sync::no);
+    net::write_private_file(file, text);
     return true;
 }
 
@@ -171,7 +170,7 @@ std::optional<Path> find_client(const StateFolder& state, const std::string& nam
 
 }  // namespace
 
-void provision(const StateFolder& state, Plant& plant, const client::Addresses& addresses) {
+void provision(const StateFolder& state, Plant& plant, const client::Addresses& addresses, Stores stores) {
     check_addresses(plant.directory, addresses);
     const Numbering known = known_numbering(state);
     // Once the lists name channels, those count for more than any setup's.
@@ -179,7 +178,7 @@ void provision(const StateFolder& state, Plant& plant, const client::Addresses& 
         plant.directory.band = with_channels(band, {}, plant.radio.hardware.channels);
     const Numbering numbering = renumber(plant.directory, known);
     for (const Path& folder : {state.gateways(), state.devices(), state.clients()}) net::make_private_folder(folder);
-    check_departures(state, known, numbering.directory);
+    if (stores == Stores::kept) check_departures(state, known, numbering.directory);
     if (!fs::exists(state.authority())) {
         note_new_plant(state);
         net::write_private_file(state.authority(), net::make_authority().pem);
@@ -196,7 +195,8 @@ void provision(const StateFolder& state, Plant& plant, const client::Addresses& 
 
     net::write_private_file(state.root / client::addresses_file, to_toml(addresses));
     write_access(state, state.air(), {std::string(client::air_name), net::Rights::air});
-    write_device_files(state, plant.directory, plant.radio.hardware, keys, net::Sync::no);
+    // A new plant has many, and nothing depends on them yet.
+    write_device_files(state, plant.directory, plant.radio.hardware, keys, founded ? net::Sync::yes : net::Sync::no);
     write_access(state, state.devices(), {"devices", net::Rights::device_host});
     for (const DeviceEntry& gateway : plant.directory.devices) {
         if (gateway.role != Role::gateway) continue;

@@ -26,7 +26,8 @@ struct StartedSettings {
 
 /// Releases up to 0.2.0 recorded only what the gateways were told.
 bool has_other_radios(const StateFolder& state, const RadioSettings& radio) {
-    const GatewaySetup setup = provisioned_setup(state);
+    GatewaySetup setup = provisioned_setup(state);
+    setup.hardware.channels = radio.hardware.channels;
     return encoded(setup.hardware) != encoded(radio.hardware) || setup.radios != radio.gateway_radios;
 }
 
@@ -48,11 +49,11 @@ void note_settings(const StateFolder& state, const Path& plant_folder, const std
 }
 
 std::vector<Channel> channels_to_apply(const StateFolder& state, const Path& plant_folder) {
-    if (!exists(state.root / StartedSettings::file)) return {};
+    const Path file = state.root / StartedSettings::file;
+    const StartedSettings started = exists(file) ? host::read_setup<StartedSettings>(file) : StartedSettings{};
     Plant plant;
     Mistakes mistakes;
-    read_settings(plant_folder, host::read_setup<StartedSettings>(state.root / StartedSettings::file).overrides, plant,
-                  mistakes);
+    read_settings(plant_folder, started.overrides, plant, mistakes);
     mistakes.throw_if_any();
     return plant.radio.hardware.channels;
 }
@@ -66,7 +67,7 @@ std::vector<std::string> edited_settings(const StateFolder& state, const Path& p
     const auto started = host::read_setup<StartedSettings>(state.root / StartedSettings::file);
     const auto now = setting_values(plant_folder, started.overrides);
     for (const auto& [key, value] : started.settings) {
-        if (key == "radio.channels" && !channels_to_apply(state, plant_folder).empty()) continue;
+        if (key == "radio.channels") continue;
         if (const auto found = now.find(key); found != now.end() && found->second != value)
             lines.push_back(fmt::format("{}: {} -> {}", key, value, found->second));
     }

@@ -1,4 +1,4 @@
-#include "punctual/change/rules.hpp"
+#include "punctual/live/provisioning/change_rules.hpp"
 
 #include <fmt/format.h>
 
@@ -7,8 +7,9 @@
 
 #include "punctual/core/membership.hpp"
 #include "punctual/plant/words.hpp"
+#include "punctual/wire/list_rules.hpp"
 
-namespace punctual::change {
+namespace punctual::live {
 
 Mistakes impossible_changes(const Directory& before, const Directory& after) {
     Mistakes mistakes;
@@ -52,6 +53,11 @@ bool is_harder(const FlowSpec& before, const FlowSpec& after) {
            after.payload_bytes > before.payload_bytes || after.priority > before.priority;
 }
 
+bool needs_trial(const Directory& before, const FlowEntry& old, const FlowSpec& after) {
+    return old.spec.direction == after.direction && is_harder(old.spec, after) &&
+           flaw_in(old, format_of(before, old.spec.id)).empty();
+}
+
 void put_back(Directory& loaded, std::size_t row, const Directory& before, const FlowEntry& old) {
     FlowEntry& flow = loaded.flows[row];
     const FlowSpec numbered = std::exchange(flow.spec, old.spec);
@@ -68,4 +74,4 @@ void put_back(Directory& loaded, std::size_t row, const Directory& before, const
     loaded.instruments.add(std::move(instrument));
 }
 
-}  // namespace punctual::change
+}  // namespace punctual::live

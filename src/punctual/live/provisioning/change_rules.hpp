@@ -4,7 +4,7 @@
 #include "punctual/plant/mistakes.hpp"
 
 // Which changes a running plant can take.
-namespace punctual::change {
+namespace punctual::live {
 
 /// One for each change that needs a restart. Only the planned mesh can change its gateways.
 Mistakes impossible_changes(const Directory& before, const Directory& after);
@@ -15,9 +15,12 @@ void check_channels(const ChannelList& next, Mistakes& mistakes);
 bool is_tighter(const FlowSpec& before, const FlowSpec& after);
 /// Whether it is tighter, sends more, or gives way sooner: whether the change could cost it its admission.
 bool is_harder(const FlowSpec& before, const FlowSpec& after);
+/// Whether it is harder than flow `old` of `before`, and could go back to that. It could not to a row that breaks the
+/// rules, which a program of 0.3.0 may have put in force.
+bool needs_trial(const Directory& before, const FlowEntry& old, const FlowSpec& after);
 
 /// Gives a row of `loaded` the promise, traffic, loop and range that flow `old` has in `before`. The row's numbers
 /// stay, so the two need not be numbered alike.
 void put_back(Directory& loaded, std::size_t row, const Directory& before, const FlowEntry& old);
 
-}  // namespace punctual::change
+}  // namespace punctual::live

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <set>
+
+#include "punctual/client/access.hpp"
+#include "punctual/live/provisioning/state_folder.hpp"
+#include "punctual/plant/numbering.hpp"
+#include "punctual/plant/plant.hpp"
+
+// A plant's files may ask for what only `apply` can grant safely: more of a flow, other gateways or other channels. Any
+// folder that `provision` or `run` writes may reach the running plant, so they leave those things as they are in force.
+namespace punctual::live {
+
+/// What the last `apply` was asked for, and has not granted. It is held back from a stopped plant too.
+struct Ungranted {
+    static constexpr std::string_view file = "apply.ungranted";
+    static constexpr std::string_view heading = "punctual ungranted 1\n";
+    std::vector<FlowEntry> flows;
+    std::vector<std::string> needed_gateways;  ///< Their rows have been deleted.
+    static auto fields(auto& self) { return std::tie(self.flows, self.needed_gateways); }
+};
+
+void note_ungranted(const StateFolder& state, const Ungranted& ungranted);
+
+/// Call it between `consult_gateways`, which tells which gateways are `running`, and `provision`. Returns a sentence
+/// for the operator about each thing that it has put back. To `recover`, the gateways are left as the files have them.
+std::vector<std::string> hold_back(const StateFolder& state, const std::set<std::string>& running, Plant& loaded,
+                                   client::Addresses& addresses, bool recover = false);
+
+/// Leaves `loaded` with just these gateways. One whose row is gone is as `known` and the air last had it.
+void list_gateways(Plant& loaded, const std::set<std::string>& names, const Numbering& known, const StateFolder& state);
+
+/// Leaves just the gateways of the lists. One that `addresses` lacks gets the address that the lists or the state give
+/// it.
+void follow_lists(client::Addresses& addresses, const Directory& lists, const StateFolder& state);
+
+}  // namespace punctual::live
