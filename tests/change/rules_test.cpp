@@ -15,6 +15,15 @@ TEST(Rules, APlantOfOneGatewayTakesNoChangeWhileItRuns) {
     EXPECT_EQ(impossible_changes(lists, lists).count(), 0);
 }
 
+TEST(Rules, TellAControllersEditOfARowFromAnyOtherChange) {
+    const Directory before{.devices = {{"PV-1"}}, .flows = {{"PV-1.OUT"}}};
+    Directory after = before;
+    after.ranges = {{FlowId{0}, {0, 40}}};
+    EXPECT_EQ(edited_rows(before, after), after.flows);
+    after.devices[0].hardware = 1;
+    EXPECT_EQ(edited_rows(before, after), std::nullopt);
+}
+
 TEST(Rules, NewChannelsMustHaveOneOfEveryListThatADeviceMayHave) {
     const auto mistakes_in = [](const ChannelList& list) {
         Mistakes mistakes;

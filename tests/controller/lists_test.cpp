@@ -146,6 +146,29 @@ TEST_F(CommandedValve, GetsNoDeadlineFromAStandbyThatItsControllerCannotKeep) {
     EXPECT_EQ(propose(standby, 50ms), 50ms);
 }
 
+TEST_F(CommandedValve, NorFromAnObserver) {
+    EXPECT_EQ(propose(add({}, {.role = ControllerRole::observer}), 2ms), 60ms);
+}
+
+TEST_F(CommandedValve, LosesNoProposalWithoutAWord) {
+    Directory changed = directory;
+    ++changed.version;
+    Directory other = changed;
+    changed.flows[number(valve)].spec.deadline = 1s;
+    other.flows[number(level)].spec.deadline = 2s;
+    run_for(3s);
+    ASSERT_TRUE(primary.controller.history_kept());
+    primary.controller.propose(changed);
+    EXPECT_FALSE(primary.controller.history_kept());
+    EXPECT_THROW(primary.controller.propose(other), std::invalid_argument);
+    ++changed.version;
+    primary.controller.propose(changed);
+    tell(wire::DirectoryUpdate{directory = other});
+    run_for(1s);
+    EXPECT_EQ(directory, other);
+    EXPECT_THAT(primary.controller.status(valve).change_waiting, HasSubstr("came first"));
+}
+
 TEST_F(CommandedValve, KeepsItsDeviceAndDirection) {
     Directory changed = directory;
     ++changed.version;
@@ -182,9 +205,10 @@ TEST_F(CommandedValve, IsNotGivenTermsThatTheGatewaysWouldDropWithoutAWord) {
 }
 
 TEST_F(CommandedValve, IsGivenNoRowThatThePlantsFilesCouldNotHave) {
+    std::uint64_t version = directory.version;
     const auto refusal_of = [&](const std::function<void(FlowEntry&, Instrument&, ValueRange&)>& edit) -> std::string {
         Directory changed = directory;
-        ++changed.version;
+        changed.version = ++version;
         changed.ranges = {{valve, {0, 100}}};
         changed.instruments.listed = {{.flow = valve, .watchdog = 2s, .fail_safe = {50}}};
         edit(changed.flows[number(valve)], changed.instruments.listed[0], changed.ranges[0].range);

@@ -79,6 +79,64 @@ TEST_F(Lists, NoProposalBreaksTheRulesButThoseInForceStillSpread) {
     EXPECT_EQ(in_force(), flawed);
 }
 
+/// Two proposals of one version give one address to two names. Either may have the higher checksum.
+class RivalLists : public ::testing::TestWithParam<std::tuple<std::size_t, bool>> {
+protected:
+    void expect_everywhere(const Directory& lists) {
+        for (std::size_t i = 0; i < cluster.client(); ++i) {
+            EXPECT_EQ(cluster[i].mesh_directory, lists) << i;
+            EXPECT_EQ(cluster[i].counters().trouble, "");
+        }
+        for (const auto& [from, message] : cluster.received) {
+            const auto* told = std::get_if<wire::DirectoryUpdate>(&message);
+            EXPECT_TRUE(told == nullptr || told->directory == cluster.directory || told->directory == lists) << from;
+        }
+    }
+
+    Cluster cluster{std::get<0>(GetParam())};
+    const Directory one = with_valve(cluster.directory, std::get<1>(GetParam()) ? "PV-201" : "PV-202", 2);
+    const Directory other = with_valve(cluster.directory, std::get<1>(GetParam()) ? "PV-202" : "PV-201", 2);
+};
+
+TEST_P(RivalLists, OneWinsEverywhereIfBothComeAtOnce) {
+    cluster.send(0, wire::DirectoryUpdate{one});
+    cluster.send(1, wire::DirectoryUpdate{other});
+    cluster.run_for(5s);
+    expect_everywhere(cluster[0].mesh_directory == one ? one : other);
+}
+
+TEST_P(RivalLists, ThoseThatOneGatewayHadSavedAtAPowerCutGiveWay) {
+    for (std::size_t i = 1; i < cluster.client(); ++i) cluster[i].sync_time = 1s;
+    cluster.send(0, wire::DirectoryUpdate{one});
+    cluster.run_for(50ms);
+    ASSERT_EQ(cluster[0].mesh_directory, one);
+    for (std::size_t i = 0; i < cluster.client(); ++i) {
+        cluster[i].writing.reset();
+        cluster.power_off(i);
+        cluster[i].sync_time = 1ms;
+    }
+    for (std::size_t i = 1; i < cluster.client(); ++i) cluster.start(i);
+    cluster.run_for(3s);
+    cluster.send(1, wire::DirectoryUpdate{other});
+    cluster.run_for(3s);
+    cluster.start(0);
+    cluster.run_for(5s);
+    // One gateway of two takes no change.
+    expect_everywhere(cluster.client() == 2 ? one : other);
+}
+
+INSTANTIATE_TEST_SUITE_P(Gateways, RivalLists, ::testing::Combine(::testing::Values(2, 3, 4, 5), ::testing::Bool()));
+
+TEST_F(Lists, NoProposalUndoesAChangeThatItsControllerHadNotSeen) {
+    const Directory second = with_valve(first, "PV-202", 2);
+    propose(second);
+    Directory late = first;
+    late.version = 3;
+    cluster.send(0, wire::DirectoryUpdate{late, first.version});
+    cluster.run_for(1s);
+    EXPECT_EQ(in_force(), second);
+}
+
 TEST_F(Lists, NorANumberWhoseNameHasGone) {
     Directory changed = first;
     changed.version = 2;

@@ -96,7 +96,7 @@ Change::Change(net::Loop& loop, live::StateFolder state, net::Credential command
     const bool dry_run = options_.dry_run;
     administrator_.follow(trial_.directory());
     const live::GatewayLists lists = administrator_.read(trial_.directory());
-    running_ = lists.directory();
+    in_force_ = running_ = lists.directory();
     const bool recalls_leaver =
         recall(running_, gateway_names(loaded_.directory), administrator_.reports()).has_value();
     if (!dry_run || lists.empty()) require_majority(lists, trial_.directory(), recalls_leaver);
@@ -362,11 +362,26 @@ void Change::change_gateways(Duration watch, Outcome& outcome) {
     }
 }
 
+void Change::keep_proposals() {
+    const Directory& now = trial_.directory();
+    // The gateways may only now have read the folders of a change that was cut short.
+    if (now.version <= in_force_.version || same_lists(now, known_.directory)) return;
+    const std::optional<std::vector<FlowEntry>> edited = live::edited_rows(std::exchange(in_force_, now), now);
+    if (!edited)
+        throw std::runtime_error(
+            "a controller has changed the devices or flows meanwhile. Edit the files to match, and run this again");
+    for (const FlowEntry& flow : *edited) {
+        live::copy_row(running_, now, flow);
+        live::copy_row(loaded_.directory, now, flow);
+        before_[flow.spec.id] = flow;
+    }
+}
+
 void Change::put_in_force(Outcome& outcome, const std::optional<GatewayStep>& step) {
+    keep_proposals();
     Plant plant = loaded_;
     for (const std::size_t row : held_)
         live::put_back(plant.directory, row, running_, before_.at(wanted_.flows[row].spec.id));
-    // A controller may have proposed a change during the watch.
     known_ = catch_up(known_, trial_.directory());
     std::set<std::string> gateways = gateway_names(known_.directory);
     plant.directory.membership = known_.directory.membership;
@@ -382,6 +397,7 @@ void Change::put_in_force(Outcome& outcome, const std::optional<GatewayStep>& st
     live::save_numbering(state_, known_);
     outcome.rollout = roll_out(administrator_, state_, std::move(plant));
     known_ = next;
+    in_force_ = next.directory;
     trial_.await_version(outcome.rollout->version);
     if (step) options_.say(in_words(*step));
 }

@@ -63,6 +63,8 @@ private:
     void keep(std::size_t row, std::string reason, Outcome& outcome);
     void change_gateways(Duration watch, Outcome& outcome);
     void await_channels(Outcome& outcome);
+    /// Takes over the rows that a controller has edited meanwhile. Throws std::runtime_error if it has changed more.
+    void keep_proposals();
     /// The gateways stay as they are, but for the step.
     void put_in_force(Outcome& outcome, const std::optional<GatewayStep>& step = {});
     [[nodiscard]] std::vector<FlowId> ids_of(const std::vector<std::size_t>& rows) const;
@@ -74,8 +76,9 @@ private:
     live::Administrator administrator_;
     Plant loaded_;
     Numbering known_;
-    Directory wanted_;   ///< Has the rows of `loaded_`, with the running plant's numbers.
-    Directory running_;  ///< Before the change, and before any trial that was left open.
+    Directory wanted_;    ///< Has the rows of `loaded_`, with the running plant's numbers.
+    Directory running_;   ///< Before the change, and before any trial that was left open.
+    Directory in_force_;  ///< The last lists that this change has read or written.
     std::map<FlowId, FlowEntry> before_;
     std::map<FlowId, FlowSpec> left_on_trial_;  ///< As they are in force.
     std::set<std::size_t> held_;                ///< The rows that are put in force as they were before.

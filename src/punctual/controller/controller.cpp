@@ -92,7 +92,8 @@ void Controller::wind_up(Instant last_receipt) {
 }
 
 bool Controller::history_kept() const {
-    return logic_->around.commands_in_flight == 0 && logic_->around.notes.idle() && logic_->checkpoints.idle();
+    return logic_->around.commands_in_flight == 0 && logic_->around.notes.idle() && logic_->checkpoints.idle() &&
+           !logic_->has_proposal();
 }
 
 Instant Controller::now() const { return logic_->around.now; }

@@ -219,19 +219,33 @@ void Controller::Logic::handle(GatewayLink& from, const wire::DirectoryUpdate& u
 
 void Controller::Logic::put_in_force(Directory next) {
     inherit(next, directory);
+    settle_proposal(next);
     directory = std::move(next);
     around.gateways.on_directory(directory);
-    if (proposed_ && proposed_->directory.version <= directory.version) proposed_.reset();
-    // The gateways would not take it any more.
-    if (proposed_ && (proposed_->directory.membership.steps != directory.membership.steps ||
-                      proposed_->directory.band != directory.band))
-        proposed_.reset();
     flows.set_directory(directory);
     if (mirror_) {
         for (const RemovedFlow& removed : directory.past.flows) mirror_->forget(removed.id);
     }
     around.gateway_states.set_directory(around.now, directory);
     around.notices.emplace_back(control::DirectoryChange{});
+}
+
+void Controller::Logic::settle_proposal(const Directory& next) {
+    const auto has_come = [&](const Directory& own) { return same_lists(own, next); };
+    const bool is_amended = std::ranges::any_of(std::exchange(amended_, {}), has_come);
+    if (!proposed_) return;
+    if (is_amended && proposed_->directory.version > next.version) {
+        proposed_->made_from = next.version;
+        return;
+    }
+    // It would undo the change that has come first.
+    const Directory wanted = std::exchange(proposed_, std::nullopt)->directory;
+    if (has_come(wanted)) return;
+    std::map<FlowId, PayloadFormat> before = formats_of(directory);
+    for (const auto& [id, format] : formats_of(wanted)) {
+        if (control::Flow* flow = flows.find(id); flow != nullptr && format != before[id])
+            flow->set_change_refused("another change of the plant came first: propose it again");
+    }
 }
 
 void Controller::Logic::propose(Directory wanted) {
@@ -261,7 +275,14 @@ void Controller::Logic::propose(Directory wanted) {
         found->set_change_refused({});
         keep_old_pair(*found, entry.spec, wanted.instruments, found->obstacle(entry.spec));
     }
-    proposed_ = wire::DirectoryUpdate{std::move(wanted)};
+    if (proposed_ && wanted.version > proposed_->directory.version) {
+        amended_.push_back(std::move(proposed_->directory));
+    } else if (proposed_ && !same_lists(wanted, proposed_->directory)) {
+        throw std::invalid_argument(
+            fmt::format("version {} is still on its way: wait for `on_directory`, or amend that under a higher version",
+                        proposed_->directory.version));
+    }
+    proposed_ = wire::DirectoryUpdate{std::move(wanted), directory.version};
     proposal_checked_ = check_others_valves(proposed_->directory);
 }
 

@@ -33,6 +33,7 @@ public:
     /// As the application sees it.
     [[nodiscard]] FlowStatus status(FlowId id) const;
     void propose(Directory wanted);
+    [[nodiscard]] bool has_proposal() const { return proposed_.has_value(); }
     /// The application knows of this flow's charge, if it is a valve, and so may command it.
     void on_gain_known(FlowId id) const;
 
@@ -65,6 +66,8 @@ private:
     /// Leaves out the pairs that other controllers could not keep. Returns false if it is too soon to tell of some.
     bool check_others_valves(Directory& wanted);
     void send_proposal();
+    /// Call it before these lists come into force.
+    void settle_proposal(const Directory& next);
     void review_gateways();
     void beat();
     void pardon(Direction direction);
@@ -97,7 +100,8 @@ private:
     Instant reviewed_takeover_ = control::long_ago;
     Instant next_gateway_review_ = never;
     std::optional<wire::DirectoryUpdate> proposed_;
-    bool proposal_checked_ = false;  ///< Then it may have been sent, and must stay as it is.
+    std::vector<Directory> amended_;  ///< Its earlier forms, of which one may come into force first.
+    bool proposal_checked_ = false;   ///< Then it may have been sent, and must stay as it is.
     bool telling_ = false;
     std::vector<control::Notice> being_told_;
     std::size_t next_notice_ = 0;

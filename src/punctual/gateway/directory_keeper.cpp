@@ -16,6 +16,8 @@ namespace {
 
 constexpr const char* directory_note = "directory";
 constexpr const char* followed_note = "directory-followed";
+/// The last confirmed lists, while those in force are tentative.
+constexpr const char* confirmed_note = "directory-confirmed";
 
 /// Earlier releases kept no past but the flows' names.
 std::shared_ptr<const Directory> with_past_flows(std::shared_ptr<const Directory> directory, FlowNames names) {
@@ -73,7 +75,40 @@ DirectoryKeeper::DirectoryKeeper(const std::shared_ptr<const Directory>& given, 
         if (stamp_.version > 1) save();
     }
     confirm();
+    if (auto earlier = find_note<std::optional<Directory>>(notes, confirmed_note).value_or(std::nullopt)) {
+        is_tentative_ = true;
+        if (followed_ != stamp_) {
+            confirmed_ = std::make_shared<const Directory>(std::move(*earlier));
+            confirmed_stamp_ = stamp_of(*confirmed_);
+        }
+        note_tentative();
+    }
     saved_stamp_ = stamp_;
+}
+
+void DirectoryKeeper::confirm() {
+    std::tie(confirmed_, confirmed_stamp_) = std::tie(directory_, stamp_);
+    note_tentative();
+}
+
+void DirectoryKeeper::note_tentative() {
+    const bool tentative = confirmed_ && confirmed_stamp_ != stamp_ && same_gateways(*confirmed_, *directory_) &&
+                           confirmed_->band == directory_->band;
+    if (std::exchange(is_tentative_, tentative) != tentative)
+        log_.set_note(confirmed_note, to_note(tentative ? std::optional(std::cref(*confirmed_)) : std::nullopt));
+}
+
+bool DirectoryKeeper::give_way_to(const Directory& rival) {
+    if (!makes_sense(rival) || !clash(*confirmed_, rival).empty()) return false;
+    // The confirmed lists, with their past, have every name that is to stay.
+    FlowNames names;
+    for (const RemovedFlow& flow : confirmed_->past.flows) names.emplace(flow.id, flow.name);
+    names_ = to_flow_names_note(names);
+    log_.set_note(flow_names_note, names_);
+    put_in_force(confirmed_);
+    given_trouble_.clear();
+    succeed(rival);
+    return true;
 }
 
 bool DirectoryKeeper::adopt(const Directory& directory) {
@@ -106,7 +141,7 @@ bool DirectoryKeeper::follow_folder(Instant current_to) {
     const Offer offer = *std::exchange(offer_, std::nullopt);
     const bool changed = follow(*offer.directory);
     // The first clients must not be given the lists from before the start, and a power cut leaves the folder's.
-    if (!offer.since) confirm();
+    if (!offer.since && changed) confirm();
     return changed;
 }
 
@@ -163,6 +198,7 @@ void DirectoryKeeper::succeed(Directory next) {
 void DirectoryKeeper::save() {
     log_.set_note(directory_note, to_note(*directory_));
     log_.set_note(followed_note, to_note(followed_));
+    note_tentative();
 }
 
 bool DirectoryKeeper::note_saving() {

@@ -28,7 +28,12 @@ public:
     /// Returns true if `saved_stamp` has changed. Call it after each write.
     bool note_saving();
     /// A majority has saved the one in force.
-    void confirm() { std::tie(confirmed_, confirmed_stamp_) = std::tie(directory_, stamp_); }
+    void confirm();
+    /// Whether the one in force may still have to give way to another of its version, since no majority is known to
+    /// have saved it. A change of gateways or channels never does: only one `apply` at a time makes those.
+    [[nodiscard]] bool is_tentative() const { return is_tentative_; }
+    /// Puts a rival in the place of tentative lists, of which nothing stays. Returns false if it could not be adopted.
+    bool give_way_to(const Directory& rival);
     [[nodiscard]] bool is_confirmed() const { return confirmed_ == directory_; }
     /// Whether its clients have been told of the one in force, and none will ever be told of an earlier one.
     [[nodiscard]] bool is_announced() const { return confirmed_stamp_ == stamp_ && saved_stamp_ == stamp_; }
@@ -61,6 +66,7 @@ private:
     bool follow(const Directory& given);
     void succeed(Directory next);
     void save();
+    void note_tentative();
     void put_in_force(std::shared_ptr<const Directory> directory);
     void keep_names(const Directory& directory);
 
@@ -69,6 +75,7 @@ private:
     std::shared_ptr<const Directory> directory_;
     std::shared_ptr<const Directory> confirmed_;
     wire::DirectoryStamp confirmed_stamp_;
+    bool is_tentative_ = false;
     wire::DirectoryStamp saved_stamp_;
     wire::DirectoryStamp stamp_;
     wire::DirectoryStamp followed_;  ///< Of the last given one that was in force. Later changes may have come by wire.

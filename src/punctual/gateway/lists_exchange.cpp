@@ -20,7 +20,7 @@ void ListsExchange::on_link_up(LinkId link, Address peer) {
     const DirectoryKeeper& directory = gateway_.directory;
     gateway_.directory.on_link_up(peer);
     gateway_.to_peers.send(link, directory.stamp());
-    gateway_.to_peers.send(link, wire::DirectorySaved{directory.saved_stamp()});
+    gateway_.to_peers.send(link, saved());
     // A peer that began from its files lacks these, whatever its version.
     if (!directory.directory().past.deadlines.empty())
         gateway_.to_peers.send(link, wire::DirectoryUpdate{directory.directory()});
@@ -38,15 +38,57 @@ void ListsExchange::on_peer(Instant now, LinkId link, const wire::DirectoryStamp
 void ListsExchange::on_peer(Instant now, LinkId link, const wire::DirectoryUpdate& update) {
     PeerLists& peer = peers_.at(link);
     peer.in_force = {};
+    peer.has_winner = false;
     if (link == asked_) asked_at_ = Instant::min();
-    if (gateway_.directory.finds_clash(peer.address, update.directory))
-        gateway_.to_peers.send(link, wire::DirectoryUpdate{gateway_.directory.directory()});
+    DirectoryKeeper& directory = gateway_.directory;
+    const wire::DirectoryStamp theirs = stamp_of(update.directory);
+    if (directory.is_tentative() && wins(theirs) && directory.give_way_to(update.directory)) {
+        gateway_.on_change(now);
+        return confirm();
+    }
+    // Two changes have been made at once, perhaps with the same new numbers. One of them will give way.
+    const bool is_open = directory.is_tentative() || peer.saved.tentative || peer.saved.stamp != theirs;
+    if (is_open && theirs.version == directory.stamp().version && theirs != directory.stamp() && !wins(theirs)) return;
+    if ((!is_open || wins(theirs)) && directory.finds_clash(peer.address, update.directory))
+        gateway_.to_peers.send(link, wire::DirectoryUpdate{directory.directory()});
     adopt(now, update.directory);
 }
 
 void ListsExchange::on_peer(Instant /*now*/, LinkId link, const wire::DirectorySaved& saved) {
-    peers_.at(link).saved = saved.stamp;
+    peers_.at(link).saved = saved;
     confirm();
+    for (auto& [each, peer] : peers_) {
+        peer.has_winner = wins(peer.saved.stamp);
+        is_behind_ = is_behind_ || peer.has_winner;
+    }
+}
+
+wire::DirectorySaved ListsExchange::saved() const {
+    return {gateway_.directory.saved_stamp(), gateway_.directory.is_tentative()};
+}
+
+void ListsExchange::tell_saved() {
+    for (const auto& [link, peer] : peers_) gateway_.to_peers.send(link, saved());
+}
+
+const wire::DirectorySaved* ListsExchange::saved_by(Address gateway) const {
+    const auto found = std::ranges::find(peers_, gateway, [](const auto& peer) { return peer.second.address; });
+    return found != peers_.end() ? &found->second.saved : nullptr;
+}
+
+// Saving lists is a gateway's one vote for their version. It takes that back only if they can't have a majority.
+bool ListsExchange::wins(const wire::DirectoryStamp& rival) const {
+    const wire::DirectoryStamp& own = gateway_.directory.stamp();
+    if (rival == own || rival.version < own.version) return false;
+    const bool is_confirmed = std::ranges::any_of(
+        peers_, [&](const auto& peer) { return peer.second.saved.stamp == rival && !peer.second.saved.tentative; });
+    // Both can be confirmed only if disks or folders have been put back.
+    if (!gateway_.directory.is_tentative()) return is_confirmed && rival > own;
+    const auto votes_against = [&](Address gateway) {
+        const wire::DirectorySaved* vote = saved_by(gateway);
+        return vote != nullptr && vote->stamp.version == own.version && vote->stamp != own;
+    };
+    return is_confirmed || (rival > own && gateway_.ring.quorum().meets_every_majority(votes_against));
 }
 
 void ListsExchange::on_folder(Instant now, const Directory& given) {
@@ -54,8 +96,8 @@ void ListsExchange::on_folder(Instant now, const Directory& given) {
     if (gateway_.directory.has_offer()) gateway_.quorum.poll(now);
 }
 
-void ListsExchange::on_proposal(Instant now, const Directory& proposed) {
-    if (proposal_ || proposed.version <= gateway_.directory.stamp().version) return;
+void ListsExchange::on_proposal(Instant now, const wire::DirectoryUpdate& proposed) {
+    if (proposal_ || proposed.directory.version <= gateway_.directory.stamp().version) return;
     proposal_ = {proposed, now};
     gateway_.quorum.poll(now);
 }
@@ -73,8 +115,7 @@ void ListsExchange::adopt(Instant now, const Directory& newer) {
 
 void ListsExchange::on_written() {
     if (!gateway_.directory.note_saving()) return;
-    for (const auto& [link, peer] : peers_)
-        gateway_.to_peers.send(link, wire::DirectorySaved{gateway_.directory.saved_stamp()});
+    tell_saved();
     confirm();
 }
 
@@ -87,7 +128,8 @@ void ListsExchange::advance(Instant now) {
     const Instant current_to = gateway_.quorum.current_to(now);
     if (gateway_.directory.follow_folder(current_to)) gateway_.on_change(now);
     if (!proposal_ || current_to < proposal_->since || !gateway_.quorum.majority_answered(proposal_->since)) return;
-    Directory proposed = std::exchange(proposal_, std::nullopt)->directory;
+    auto [proposed, made_from] = std::exchange(proposal_, std::nullopt)->update;
+    if (made_from != 0 && made_from != gateway_.directory.stamp().version) return;
     // Only `apply` changes gateways or channels. A proposal from before its last change would undo that.
     const Directory& in_force = gateway_.directory.directory();
     if (proposed.version <= in_force.version || !same_gateways(proposed, in_force) || proposed.band != in_force.band)
@@ -98,14 +140,17 @@ void ListsExchange::advance(Instant now) {
 }
 
 bool ListsExchange::fetch_newer(Instant now) {
-    const auto is_ahead = [this](const auto& peer) { return peer.second.in_force > gateway_.directory.stamp(); };
+    const auto is_ahead = [this](const auto& peer) {
+        return peer.second.has_winner || peer.second.in_force > gateway_.directory.stamp();
+    };
     auto next = std::find_if(peers_.upper_bound(asked_), peers_.end(), is_ahead);
     if (next == peers_.end()) next = std::ranges::find_if(peers_, is_ahead);
     if (next == peers_.end()) return false;
     if (peers_.contains(asked_) && asked_at_ > now - fetch_patience) return true;
     asked_ = next->first;
     asked_at_ = now;
-    gateway_.to_peers.send(asked_, gateway_.directory.stamp());
+    // A peer answers any stamp below its own.
+    gateway_.to_peers.send(asked_, next->second.has_winner ? wire::DirectoryStamp{} : gateway_.directory.stamp());
     return true;
 }
 
@@ -114,12 +159,12 @@ void ListsExchange::confirm() {
     if (directory.is_confirmed()) return;
     const auto has_saved = [&](Address gateway) {
         if (gateway == gateway_.ring.self()) return directory.saved_stamp() == directory.stamp();
-        return std::ranges::any_of(peers_, [&](const auto& peer) {
-            return peer.second.address == gateway && peer.second.saved == directory.stamp();
-        });
+        const wire::DirectorySaved* theirs = saved_by(gateway);
+        return theirs != nullptr && theirs->stamp == directory.stamp();
     };
     if (!gateway_.ring.quorum().is_majority(has_saved)) return;
     directory.confirm();
+    tell_saved();
     gateway_.clients.tell_all(directory.for_clients());
 }
 

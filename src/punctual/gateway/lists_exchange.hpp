@@ -40,7 +40,7 @@ public:
 
     void on_folder(Instant now, const Directory& given);
     /// A controller sends its change again until it is confirmed.
-    void on_proposal(Instant now, const Directory& proposed);
+    void on_proposal(Instant now, const wire::DirectoryUpdate& proposed);
     /// An administrator has read a quorum itself. Lists that break the rules are ignored.
     void take_change(Instant now, const Directory& newer);
     void on_written();
@@ -51,13 +51,20 @@ private:
     struct PeerLists {
         Address address{};
         wire::DirectoryStamp in_force;  ///< Until its directory has come.
-        wire::DirectoryStamp saved;
+        wire::DirectorySaved saved;
+        bool has_winner = false;  ///< Its lists have won over this gateway's, and have yet to come.
     };
     struct Proposal {
-        Directory directory;
+        wire::DirectoryUpdate update;
         Instant since;
     };
 
+    [[nodiscard]] wire::DirectorySaved saved() const;
+    void tell_saved();
+    /// Null for a gateway with which it has no link.
+    [[nodiscard]] const wire::DirectorySaved* saved_by(Address gateway) const;
+    /// Whether other lists of the same version, or a later one, are to take the place of those in force.
+    [[nodiscard]] bool wins(const wire::DirectoryStamp& rival) const;
     /// Asks one peer at a time, since in a large plant each would send megabytes. Returns whether any is ahead.
     bool fetch_newer(Instant now);
     /// A peer's lists are taken whatever the rules say, since an earlier release may have put them in force.

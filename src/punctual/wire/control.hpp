@@ -303,7 +303,8 @@ struct StillSearching {
 /// From a gateway, the directory in force. To a gateway, a change, which counts if its version is higher.
 struct DirectoryUpdate {
     Directory directory;
-    static auto fields(auto& self) { return std::tie(self.directory); }
+    std::uint64_t made_from = 0;  ///< A proposal that gives this version counts only while that is in force.
+    static auto fields(auto& self) { return std::tie(self.directory, self.made_from); }
 };
 
 using ToGateway = std::variant<Hello, ClockBeat, Command, Claims, Checkpoints, Notes, HistoryRequest, DirectoryUpdate,

@@ -49,7 +49,8 @@ struct DirectoryStamp {
 /// The directory on the sender's disk. It opens each link, and is sent again when it has changed.
 struct DirectorySaved {
     DirectoryStamp stamp;
-    static auto fields(auto& self) { return std::tie(self.stamp); }
+    bool tentative = false;  ///< See `DirectoryKeeper::is_tentative`.
+    static auto fields(auto& self) { return std::tie(self.stamp, self.tentative); }
 };
 
 struct Pong {

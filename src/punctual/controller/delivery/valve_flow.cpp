@@ -215,8 +215,7 @@ FlowStatus ValveFlow::status() const {
 }
 
 std::optional<std::string> ValveFlow::rivals_obstacle(const FlowSpec& wanted) const {
-    if (around().observer() || charge_.held() || (wanted.deadline >= spec().deadline && wanted.q <= spec().q))
-        return "";
+    if (charge_.held() || (wanted.deadline >= spec().deadline && wanted.q <= spec().q)) return "";
     if (rival().empty()) {
         Lookout lookout(around().now);
         return has_listened(lookout) ? std::optional<std::string>("") : std::nullopt;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "punctual/core/lineage.hpp"
 #include "punctual/core/membership.hpp"
 #include "punctual/plant/words.hpp"
 #include "punctual/wire/list_rules.hpp"
@@ -72,6 +73,21 @@ void put_back(Directory& loaded, std::size_t row, const Directory& before, const
     Instrument instrument = before.instruments.of(old.spec.id);
     instrument.flow = numbered.id;
     loaded.instruments.add(std::move(instrument));
+}
+
+void copy_row(Directory& into, const Directory& from, const FlowEntry& flow) {
+    const auto row = std::ranges::find(into.flows, flow.name, &FlowEntry::name);
+    if (row != into.flows.end()) put_back(into, static_cast<std::size_t>(row - into.flows.begin()), from, flow);
+}
+
+std::optional<std::vector<FlowEntry>> edited_rows(Directory before, const Directory& after) {
+    std::map<FlowId, PayloadFormat> old_formats = formats_of(before);
+    const std::map<FlowId, PayloadFormat> formats = formats_of(after);
+    std::vector<FlowEntry> edited;
+    for (const FlowEntry& flow : after.flows) {
+        if (formats.at(flow.spec.id) != old_formats[flow.spec.id]) copy_row(before, after, edited.emplace_back(flow));
+    }
+    return same_lists(before, after) ? std::optional(edited) : std::nullopt;
 }
 
 }  // namespace punctual::live

@@ -22,5 +22,9 @@ bool needs_trial(const Directory& before, const FlowEntry& old, const FlowSpec& 
 /// Gives a row of `loaded` the promise, traffic, loop and range that flow `old` has in `before`. The row's numbers
 /// stay, so the two need not be numbered alike.
 void put_back(Directory& loaded, std::size_t row, const Directory& before, const FlowEntry& old);
+/// The same for the row of that name, if there is one.
+void copy_row(Directory& into, const Directory& from, const FlowEntry& flow);
+/// The rows of `after` that differ. Nothing if the lists differ in more than the cells of flows that both have.
+std::optional<std::vector<FlowEntry>> edited_rows(Directory before, const Directory& after);
 
 }  // namespace punctual::live
