@@ -33,7 +33,7 @@ between, a set must be enough in both V and V+.
 
 ## Why it is safe
 
-**Stages don't skip.** The next one is written only when every other listed gateway reports that it has saved the present
+**Stages don't skip.** While all gateways live, the next one is written only when every other listed gateway reports that it has saved the present
 one and told its clients. A controller's proposal is taken only if it has the stage in force, and a state folder from a
 backup takes the later stage from the gateways.
 
@@ -60,12 +60,36 @@ as its closed links are a majority of either V or V+, since the successor may be
 **Revocations** open each link and are passed on at once, so they come before the answers of a merge, which counts only once
 they are saved. `credential --revoke` counts again if the voters have changed while it wrote.
 
-**Readings.** The changing gateway's disk acknowledges nothing at any stage. So a newcomer's disk first counts when all
-are fenced, and no reader with older lists can then get a whole answer without learning of it. A reader counts a leaver
-until it is off the lists, and by then the others have taken all that it and they offered under the new homes. After that
-the table of stores treats it like any store that is gone.
+**Readings.** A newcomer's disk acknowledges nothing until it is a member. By then a majority of the others are fenced, which is two
+at least, so no reader with older lists can get a whole answer without learning of it. A reader counts a leaver until it is off the lists, so its disk may count
+until then. It does while the leaver has a vote. While it retires, it counts only at a gateway that sees fewer than two others work.
+
+The leaver goes once the others have taken all that it and they offered under the new homes. A gateway forgets that it was level whenever it misses a peer, so that
+includes the rows of such a time. If a gateway dies in the moment between that report and the last step, some rows are on one listed disk and the leaver's. The
+table of stores then treats the leaver like any store that is gone, and names the sole holder.
 
 **The mesh** needs no argument, since no promise rests on a plan.
+
+## When another gateway dies
+
+At first every step needed every other gateway, and a leaver's disk counted for nothing. One crash then stopped a plant of three, and nothing could undo the change.
+
+No disk that has counted may leave beside a dead gateway, since the two may share a row. So the change ends towards *member*, after which the dead one can be removed:
+
+| from | to | needs | safe because |
+|---|---|---|---|
+| leaving | member | a majority of V+ | all that was confirmed before or during that stage is on a majority of V+ |
+| catching up, retiring | joining | a majority of V, and a whole disk at the gateway | a joint majority is one of V |
+| joining | member | a joint majority that has merged | it is a majority of V+ that has every checkpoint, and meets every set that could still read by V |
+| catching up | absent | a majority of V | neither its vote nor its disk has counted |
+
+The dead gateway may hold the next stage, if the state folder has been put back since that was written. So each of these steps counts as two, in `steps` and in the version.
+
+I considered recalling a retiring gateway of three without a majority of the two voters. Checkpoints would survive it. But the absent voter may only be cut off, and by its lists it
+reads alone, so it would serve a revoked client. That plant delivers, unpromised, until the dead gateway is back or has a new machine.
+
+`StagesAndFaults` plays every stage, in plants of three and four, with the changing gateway or another dead, dead before it has saved the stage, cut off, with a failed or
+an empty disk, and with all restarted. Each is then finished and undone. Its first run found [a false loss](bugs/removal-beside-a-lost-disk-warns-for-good.md).
 
 ## What went wrong on the way
 
@@ -99,6 +123,5 @@ In the simulator, with the planned mesh.
 
 - Two dead gateways need a stop. With five or more, majorities would allow it, but rows may be on those two alone.
 - `apply` finds that the others lack the room for a leaver's flows only by trying, which marks those flows meanwhile.
-- The runs with faults lose no disk during a change, and the watch before a leaver goes has run only on a plant of four devices.
-- A client does not write the addresses that it learns to its folder. One that sleeps through the replacement of every
-  gateway needs a new `addresses.toml`.
+- The watch before a leaver goes has run only on a plant of four devices.
+- A changing gateway has no cell even when another dies, so a device that reaches only those two waits for `apply`.
