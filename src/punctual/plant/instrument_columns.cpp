@@ -13,8 +13,6 @@ namespace punctual {
 namespace {
 
 // Every client is sent these for every flow.
-constexpr std::size_t most_units_bytes = 32;
-constexpr std::size_t most_description_bytes = 200;
 constexpr std::size_t most_values_bytes = 2000;
 constexpr std::size_t most_bytes_in_all = 3'000'000;
 
@@ -72,7 +70,7 @@ std::vector<Variable> parse_variables(const Sheet::Row& row) {
             return {};
         }
         variables.push_back(
-            {parts[1], read_type(row.place(), parts[2]), label(row, "units", parts.str(3), most_units_bytes)});
+            {parts[1], read_type(row.place(), parts[2]), label(row, "units", parts.str(3), limits::units_bytes)});
     }
     return variables;
 }
@@ -83,7 +81,7 @@ std::vector<Variable> read_variables(const Sheet::Row& row) {
     Variable& first = variables.front();
     if (variables.size() == 1 && first.name.empty()) first.name = Variable{}.name;
     check_names(row.place(), variables);
-    const std::string units = label(row, "units", row.text("units"), most_units_bytes);
+    const std::string units = label(row, "units", row.text("units"), limits::units_bytes);
     if (first.units.empty()) first.units = units;
     if (!units.empty() && units != first.units)
         row.place().blame(fmt::format("units is {}, but the first value's are {}", shown(units), shown(first.units)));
@@ -91,7 +89,7 @@ std::vector<Variable> read_variables(const Sheet::Row& row) {
 }
 
 Duration read_watchdog(const Sheet::Row& row, const FlowSpec& flow) {
-    const auto ms = row.number("watchdog_ms", {1, 7 * limits::period_ms.most});
+    const auto ms = row.number("watchdog_ms", limits::watchdog_ms);
     if (ms && from_ms(*ms) < flow.period + flow.deadline) {
         row.place().blame(fmt::format(
             "watchdog_ms is {}, but commands that are on time may be period_ms + deadline_ms apart, which is {}", *ms,
@@ -147,7 +145,7 @@ Instrument read_instrument(const Sheet::Row& row, FlowSpec& flow, const ValueRan
     const Place place = row.place();
     const std::size_t mistakes = place.mistakes.count();
     Instrument instrument{flow.id, read_variables(row),
-                          label(row, "description", row.text("description"), most_description_bytes)};
+                          label(row, "description", row.text("description"), limits::description_bytes)};
     const std::size_t bytes = bytes_of(instrument.variables);
     if (row.text("payload_bytes").empty())
         flow.payload_bytes = std::clamp<std::size_t>(bytes + 1, min_payload_bytes, max_payload_bytes);
@@ -169,8 +167,8 @@ Instrument read_instrument(const Sheet::Row& row, FlowSpec& flow, const ValueRan
 void check_instruments_size(const Sheet& flows) {
     std::size_t bytes = 0;
     for (const Sheet::Row& row : flows.rows()) {
-        bytes += row.text("values").size() + std::min(row.text("units").size(), most_units_bytes) +
-                 std::min(row.text("description").size(), most_description_bytes);
+        bytes += row.text("values").size() + std::min(row.text("units").size(), limits::units_bytes) +
+                 std::min(row.text("description").size(), limits::description_bytes);
         if (bytes <= most_bytes_in_all) continue;
         return row.place().blame(
             fmt::format("values, units and descriptions pass their limit of {} bytes in all here", most_bytes_in_all));
