@@ -64,6 +64,12 @@ protected:
                                 {{"GW-1", {.port = 2}}, {"GW-2", {.port = 3}}, {"GW-3", {.port = 4}}}};
 };
 
+TEST_F(RestoredState, LeavesAnEarlierReleasesOutsideCopyAsItIs) {
+    add_valve("PV-202");
+    const Path shared = outside_copy(state, "numbering", ".json").value();
+    EXPECT_TRUE(!fs::exists(shared) || net::read_file(shared).find(R"("format":4)") != std::string::npos);
+}
+
 TEST_F(RestoredState, CatchesUpWithTheCopyOutsideIt) {
     const client::DeviceSetup first = add_valve("PV-202");
     restore();

@@ -113,7 +113,7 @@ class Lists(ServingTest):
         for name in GATEWAYS:
             (site / "gateways" / name / "revoked.txt").write_text("operator\n")
         eventually(lambda: sum(b"operator" in mark.read_bytes() for mark in site.glob("gateways/*/folder.mark")) == 3)
-        self.edit(FLOWS)
+        self.edit(FLOWS.replace(",500,", ",2000,"))
         self.punctual("provision", self.plant, "--addresses", "addresses.toml", "--state", "state")
         self.assertEqual(version(), 4)
 
