@@ -2,6 +2,7 @@
 
 #include "join/rig/rig.hpp"
 #include "punctual/mesh/join/join_frames.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -264,6 +265,25 @@ TEST(HopKey, BeaconsWithoutItMoveNeitherTheTimeNorTheEpoch) {
         ASSERT_LT(rig.widest_clock_gap(tree), 50us);
     }
     EXPECT_EQ(plans_abandoned(rig), 0);
+}
+
+int plans_abandoned_in_a_fade(bool with_forgeries) {
+    Rig rig(plant_of({{0, 0}}, {{5, 0}}));
+    rig.settle();
+    rig.run_for(10s);
+    rig.air.schedule({rig.now(), 5s, event::Obstruct{{0}, 90}});
+    for (int step = 0; step < 50; ++step) {
+        const NetworkTime time{rig.now() + 1h};
+        if (with_forgeries)
+            rig.inject(1, forged_beacon({Epoch{5}, plant_size(3), time, stamp_at(time, timing), 0}, Address{0}));
+        rig.run_for(100ms);
+    }
+    return plans_abandoned(rig);
+}
+
+TEST(HopKey, KnownIssueBeaconsWithoutItTakeADeviceOffItsPlanInAFade) {
+    ASSERT_EQ(plans_abandoned_in_a_fade(false), 0);
+    expect_known_issue(plans_abandoned_in_a_fade(true), {.right = testing::Eq(0), .at_worst = testing::Le(1)});
 }
 
 TEST(Recordings, DoNoHarm) {

@@ -3,6 +3,7 @@
 #include "mesh/fakes.hpp"
 #include "punctual/mesh/ends/own_keys.hpp"
 #include "punctual/mesh/ends/sink.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -54,6 +55,26 @@ TEST_F(RenewedKeys, GiveAForgerOnlySoManyGuesses) {
     for (int frame = 0; frame < 300; ++frame) ASSERT_EQ(deliver(std::vector(8, Key{9})), 0);
     EXPECT_EQ(deliver({plant_key, next_plant_key}), 0);
     EXPECT_EQ(deliver({plant_key, plant_key}), 2);
+}
+
+TEST_F(RenewedKeys, KnownIssueLetSeveralMergedTagsFitOneFrame) {
+    next_stage();
+    constexpr int readings = 4;
+    int fitting = 0;
+    for (int choice = 0; choice < 1 << readings; ++choice) {
+        MessageList list;
+        for (int each = 0; each < readings; ++each) {
+            Message& forged = list.messages.emplace_back(make_message(
+                Kind::reading, sensor_flow, 1 + each, numbered(1), start + sensor_flow.deadline, MessageKey(Key{9})));
+            forged.merged = true;
+            forged.tag = 0;
+            list.merged_tag ^= ((choice >> each & 1) != 0 ? sink.other_tag(forged) : sink.expected_tag(forged)).value();
+        }
+        objections.part_tags(start, 0, device_address, list);
+        fitting += list.messages.empty() ? 0 : 1;
+    }
+    ASSERT_GT(fitting, 0);
+    expect_known_issue(fitting, {.right = testing::Eq(1), .at_worst = testing::Le(1 << readings)});
 }
 
 TEST(FormerKey, EndsSoonAfterAGatewayHasUsedTheNewOne) {
