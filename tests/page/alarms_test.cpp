@@ -97,5 +97,15 @@ TEST(Board, ForgetsOldStepsButNotTheStateThatStillHolds) {
     EXPECT_EQ(board.changes(0).size(), 2U);
 }
 
+TEST_F(Alarms, ALostGatewayKeepsTheFlowsThatBlameItThoughTheirRelayIsSilent) {
+    board.add_gateway({.gateway = Address{0}, .at = TrueTime{50s}, .state = "lost"});
+    mark(1, 51s, "device_silent", 1);
+    mark(2, 51s, "gateway_lost", 0);
+    mark(3, 51s, "gateway_lost", 0);
+    const auto alarms = alarms_at(board, 60);
+    ASSERT_EQ(alarms.size(), 2U);
+    EXPECT_THAT(alarms[0].flows, UnorderedElementsAre(2, 3));
+}
+
 }  // namespace
 }  // namespace punctual::page

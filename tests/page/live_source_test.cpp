@@ -7,6 +7,7 @@
 #include "punctual/page/documents.hpp"
 #include "punctual/sim/plant_builder.hpp"
 #include "punctual/sim/simulation.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::page {
 namespace {
@@ -67,6 +68,54 @@ TEST(LiveSource, ValvesThatNoControllerHasAskedForRaiseNoAlarm) {
     const json moment = json::parse(moment_document(live->source(), std::nullopt));
     EXPECT_EQ(moment["alarms"], json::array());
     EXPECT_EQ(moment["flows"][0]["state"], "pending");
+}
+
+/// A page that watches one sensor beside three gateways, some of which are off from 40 to 50 s.
+struct WatchedOutage {
+    static Plant small_plant() {
+        sim::PlantBuilder builder;
+        for (const double east : {0, -5, -10}) builder.add_device(Role::gateway, {east, 0});
+        builder.add_flow(builder.add_device(Role::sensor, {5, 0}), {.period = 250ms, .deadline = 500ms, .q = 0.9});
+        return builder.plant;
+    }
+    explicit WatchedOutage(const DeviceIndexes& off)
+        : simulation(plant, {.events = {{40s, 10s, event::PowerOff{off}}}}) {
+        simulation.run_for(1s);
+        observer.act([&](ControlPort& port) { live = std::make_unique<LiveSource>(plant, port, UtcTime{}); });
+    }
+    void watch_until(Duration time) {
+        while (simulation.now() < TrueTime{time}) {
+            simulation.run_for(1s);
+            observer.act([&](ControlPort&) { live->note_paths(); });
+        }
+    }
+
+    Plant plant = small_plant();
+    sim::Simulation simulation;
+    sim::ControllerNode& observer = simulation.add_controller({.name = "page", .role = ControllerRole::observer});
+    std::unique_ptr<LiveSource> live;
+};
+
+TEST(LiveSource, ShowsMissesAtTheTimeOfTheOutageAndNotOfItsEnd) {
+    WatchedOutage page({0, 1, 2});
+    page.watch_until(80s);
+    const auto missed =
+        json::parse(moment_document(page.live->source(), std::nullopt))["timeline"]["missed"].get<std::vector<int>>();
+    EXPECT_GE(missed.at(45), 3);
+    EXPECT_THAT(missed, testing::Each(testing::Le(5)));
+}
+
+TEST(LiveSource, KnownIssueATimeThatItDidNotSeeIsShownAsFreeOfFaults) {
+    WatchedOutage page({2});
+    page.watch_until(35s);
+    page.observer.pause();
+    page.simulation.run_for(25s);
+    page.observer.resume();
+    page.watch_until(70s);
+    const json moment = json::parse(moment_document(page.live->source(), 45));
+    // A gateway without a state is shown as working.
+    expect_known_issue(moment["devices"][2].value("state", std::string()),
+                       {.right = testing::Not(testing::IsEmpty()), .at_worst = testing::IsEmpty()});
 }
 
 }  // namespace

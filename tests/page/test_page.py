@@ -183,6 +183,38 @@ class Page(PageTest):
         self.browser.find_element(By.XPATH, "//*[@id='events']/button[b='Gateway GW-1: lost']").click()
         self.wait_for(lambda: self.texts("#clock")[0] in ("At 71 s", "At 72 s"))
 
+    def test_a_relay_is_loaded_by_the_commands_that_pass_it(self) -> None:
+        url = self.view(PILOT, self.folder / "record")
+        plant, moment = (json.load(urlopen(url + name)) for name in ("plant.json", "moment/64.json"))
+        commands: dict[int, list[int]] = {}
+        for place, flow in enumerate(moment["flows"]):
+            for relay in flow.get("way_down", [])[1:-1]:
+                commands.setdefault(relay, []).append(place)
+        for relay, valves in commands.items():
+            passing = sum(moment["flows"][valve]["per_s"] for valve in valves)
+            self.assertGreater(moment["devices"][relay]["load"], passing - 0.5)
+        busiest = max(commands, key=lambda relay: float(moment["devices"][relay]["load"]))
+        self.browser.get(url + "#t=65")
+        self.wait_for_text("#flow-count", "69")
+        self.browser.find_element(By.ID, "loads-tab").click()
+        title = f"Relay {plant['devices'][busiest]['name']}"
+        self.wait_for_text("#loads .entry", title)
+        self.browser.find_element(By.XPATH, f"//*[@id='loads']//button[b='{title}']").click()
+        for valve in commands[busiest]:
+            self.wait_for_text("#rows .row", plant["flows"][valve]["name"])
+
+    def test_the_maps_tip_follows_the_moment(self) -> None:
+        record = self.record_of("tip", self.plant_of("tip plant", ISLAND_PLANT), TWO_LOST)
+        self.browser.get(self.view(record) + "#t=65")
+        self.wait_for_text("#flow-count", "6")
+        chart = self.browser.find_element(By.ID, "map")
+        for _ in range(20):
+            if "GW-1" not in self.texts("#tip")[0]:
+                chart.send_keys(Keys.ARROW_RIGHT)
+        self.assertIn("GW-1, gateway\n", self.texts("#tip")[0])
+        self.browser.execute_script("location.hash = 't=80'")
+        self.wait_for_text("#tip", "GW-1, gateway: lost")
+
     def test_the_links_lead_from_the_worst_device_to_its_channels_and_follow_the_moment(self) -> None:
         self.browser.get_log("browser")
         record = self.record_of("surveyed", self.plant_of("surveyed plant", ISLAND_PLANT),

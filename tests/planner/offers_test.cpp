@@ -4,6 +4,7 @@
 
 #include "punctual/planner/plan_text.hpp"
 #include "punctual/sim/plant_builder.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::planner {
 namespace {
@@ -81,6 +82,20 @@ TEST(Offers, TheTermsSuitTheCause) {
     EXPECT_EQ(rates_to_try({.deadline = 1s, .q = 0.9}, "shed", 50ms).front(), (Terms{1s, 0.9, 100ms}));
     EXPECT_TRUE(rates_to_try({.deadline = 1s, .q = 0.9}, "missing", 50ms).empty());
     EXPECT_FALSE(depends_on_terms("device_silent"));
+}
+
+TEST_F(Confirming, KnownIssueAnOfferedDeadlineMayPassTheRowsWatchdog) {
+    FlowSpec& valve = plant.directory.flows[2].spec;
+    valve.direction = Direction::down;
+    plant.directory.instruments.add({.flow = valve.id, .watchdog = 2s});
+    const Offers made =
+        confirm_offers(plant, {trial({true, true, false, true})}, {std::nullopt, std::nullopt, weaker, std::nullopt},
+                       [](const Plant& /*offered*/) {
+                           return std::vector{trial({true, true, true, true})};
+                       });
+    const Directory offered = with_terms(plant, made.terms).directory;
+    const Duration excess = valve.period + offered.flows[2].spec.deadline - offered.instruments.of(valve.id).watchdog;
+    expect_known_issue(to_ms(excess), {.right = testing::Le(0), .at_worst = testing::Le(1000)});
 }
 
 }  // namespace

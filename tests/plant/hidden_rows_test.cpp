@@ -1,4 +1,5 @@
 #include "plant/plant_folder.hpp"
+#include "support/known_issue.hpp"
 
 // Ways in which a list could lose rows or columns with no mistake shown.
 namespace punctual {
@@ -80,6 +81,14 @@ TEST_F(HiddenRows, NorIsAShortWordOfTheUsersOwnTakenForLoop) {
     for (const char* own : {"Room", "Load", "Floor", "Tool", "Loss"}) EXPECT_THAT(mistakes_with(own), ElementsAre());
     for (const char* slip : {"Lop", "Loops", "Lopo", "Looop", "LoopNr"})
         EXPECT_THAT(mistakes_with(slip), ElementsAre(HasSubstr("did you mean \"loop\"")));
+}
+
+TEST_F(HiddenRows, KnownIssueLetterCaseSplitsALoopWhoseNameHasAnAccent) {
+    write("flows.csv",
+          "flow,device,direction,period_ms,deadline_ms,q,loop\nA,PT-1,up,100,100,0.9,Kühler\nB,PT-1,up,100,100,0.9,"
+          "KÜHLER\n");
+    const int second_loop = load_plant(folder).directory.flows.at(1).spec.loop;
+    expect_known_issue(second_loop, {.right = testing::Eq(1), .at_worst = testing::Eq(2)});
 }
 
 }  // namespace

@@ -156,8 +156,8 @@ bool merge_commonest_cause(std::vector<Alarm>& alarms) {
 
 std::vector<Alarm> alarms_at(const Board& board, Board::Step step) {
     std::vector<Mark> marks = marks_at(board, step);
-    blame_silent_relays(board, marks);
     std::vector<Alarm> alarms = gateway_alarms(board, step, marks);
+    blame_silent_relays(board, marks);
     join_lone_alarms(marks);
     std::map<Key, std::size_t> places;
     std::set<Key> explained;

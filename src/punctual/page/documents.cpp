@@ -249,7 +249,11 @@ std::string moment_document(const Source& source, std::optional<Step> wanted) {
         const Listing& listing = board.listing(i, step);
         // Devices state their first hops only now and then, so without a plan a page that has just started knows few.
         const bool is_routed = path.via || routes.first_hops().contains(listing.entry.spec.device);
-        if (!is_routed && state.state != report::State::closed && (lately.heard || !state.is_mark())) {
+        const bool is_valve = listing.listed && listing.entry.spec.direction == Direction::down;
+        const std::vector<Address> way_down = is_valve ? routes.way_down(listing.entry.spec) : std::vector<Address>{};
+        if (!way_down.empty()) {
+            loads.add_along(way_down, lately.per_second);
+        } else if (!is_routed && state.state != report::State::closed && (lately.heard || !state.is_mark())) {
             loads.add_unrouted(listing.entry.spec.device, lately.per_second);
         } else {
             loads.add(listing.entry.spec.device, path.hops, lately.per_second);
@@ -261,9 +265,9 @@ std::string moment_document(const Source& source, std::optional<Step> wanted) {
                          {"budget_left", path.budget_left},
                          {"longest_ms", tenths(lately.longest_ms)},
                          {"missed", lately.missed}});
-        if (listing.listed && listing.entry.spec.direction == Direction::down) {
+        if (is_valve) {
             flows.back()["per_s"] = tenths(lately.per_second);
-            for (const Address hop : routes.way_down(listing.entry.spec)) {
+            for (const Address hop : way_down) {
                 if (const Json place = place_of(hop); !place.is_null()) flows.back()["way_down"].push_back(place);
             }
         }

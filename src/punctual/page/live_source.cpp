@@ -78,11 +78,13 @@ void LiveSource::on_reading(const Reading& reading) {
     if (found == flows_.end()) return;
     const auto last = std::exchange(found->second.last_serial, reading.serial);
     if (ran_at_ != never) note_running();
-    const bool watched = std::exchange(found->second.last_sent, reading.sent_after) > resumed_;
+    const Instant last_sent = std::exchange(found->second.last_sent, reading.sent_after);
+    const bool watched = last_sent > resumed_;
     // A gap in the serials is missed readings, unless it may be the jump of a restart.
     const bool same_run = watched && last && *last / serial_block == reading.serial / serial_block;
     waiting_.push_back({found->second.place, since_start(reading.handed_over), reading.handed_over - reading.sent_after,
                         same_run ? static_cast<std::uint32_t>(reading.serial - *last - 1) : 0,
+                        reading.sent_after - last_sent,
                         Sample{reading.payload, net::machine_now() - (port_.now() - reading.sent_after)}});
     // Waiting while a browser is answered would add to the very delays that it is shown.
     std::unique_lock lock(source_.mutex, std::try_to_lock);
@@ -95,7 +97,10 @@ void LiveSource::add_waiting() {
     for (const Seen& seen : waiting_) {
         source_.board.advance(seen.at);
         source_.board.add_on_time(seen.flow, seen.at, seen.delay);
-        source_.board.add_misses(seen.flow, seen.at, seen.missed_before);
+        // Only their number is known, so they are spread evenly over the gap.
+        for (std::uint32_t back = 1; back <= seen.missed_before; ++back)
+            source_.board.add_misses(seen.flow,
+                                     seen.at - seen.delay - back * seen.since_last / (seen.missed_before + 1), 1);
         source_.newest[source_.board.directory().flows[seen.flow].spec.id] = seen.sample;
     }
     waiting_.clear();

@@ -40,6 +40,7 @@ private:
         TrueTime at;
         Duration delay{};
         std::uint32_t missed_before = 0;
+        Duration since_last{};  ///< Between the sending of the last reading that came, and of this one.
         Sample sample;
     };
 

@@ -20,13 +20,17 @@ Loads::Loads(const Board& board, const Routes& routes, Board::Step step) : board
 
 void Loads::add(Address device, std::uint8_t hops, double per_second) {
     const std::vector<Address> way = routes_.way_up(device);
-    for (const Address hop : way) known_[hop] += per_second;
+    add_along(way, per_second);
     // A device that states no first hop has no path.
     if (way.size() == 1 || gateways_.contains(way.back())) return;
     short_of_a_gateway_ += per_second;
     if (hops == way.size()) return;  // The one hop that is missing leads to a gateway.
     short_of_a_relay_ += per_second;
     ending_at_[way.back()] += per_second;
+}
+
+void Loads::add_along(const std::vector<Address>& way, double per_second) {
+    for (const Address hop : way) known_[hop] += per_second;
 }
 
 void Loads::add_unrouted(Address device, double per_second) {

@@ -7,7 +7,7 @@
 
 namespace punctual::page {
 
-/// The messages a second at each device at one step: each flow's rate, added along its way up.
+/// The messages a second at each device at one step: each flow's rate, added along the way that its messages take.
 ///
 /// Where no plan is known, a repeater's first hop is not either, since it has no flow to state one. What goes on from
 /// it may then pass any device that is not behind it.
@@ -18,6 +18,8 @@ public:
 
     /// A flow of this device, whose path has so many hops, or 0 if that is not known.
     void add(Address device, std::uint8_t hops, double per_second);
+    /// A flow whose whole way is known.
+    void add_along(const std::vector<Address>& way, double per_second);
     /// A flow of a device that has a way up, but has not stated it yet.
     void add_unrouted(Address device, double per_second);
 

@@ -307,7 +307,10 @@ class Page {
       key: `device ${name}`,
       label: `at or through ${name}`,
       flows: ({ devices, flows }, now) =>
-        flows.flatMap((flow, i) => (wayUp(now, flow.device).some((hop) => devices[hop].name === name) ? [i] : [])),
+        flows.flatMap((flow, i) => {
+          const hops = [...wayUp(now, flow.device), ...(now.flows[i].way_down || [])];
+          return hops.some((hop) => devices[hop].name === name) ? [i] : [];
+        }),
     });
   }
 

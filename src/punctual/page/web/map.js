@@ -61,6 +61,8 @@ export class PlantMap {
     this.view = WHOLE;
     this.onPick = onPick;
     this.dragged = 0;
+    // The device that the tip is about, or -1.
+    this.described = -1;
     /** @type {Scene | null} */
     this.scene = null;
     // Where each device was last drawn.
@@ -191,6 +193,7 @@ export class PlantMap {
    * @param {number} device
    */
   describe(device) {
+    this.described = device;
     this.tip.hidden = device < 0;
     if (device < 0 || !this.scene) return;
     const { plant, moment } = this.scene;
@@ -238,6 +241,7 @@ export class PlantMap {
     this.drawLinks(pen, scene);
     this.drawDevices(pen, scene);
     this.drawLandmarks(pen, scene);
+    this.describe(this.described < scene.plant.devices.length ? this.described : -1);
     if (scene.plant.devices.every((device) => device.at)) {
       const length = roundUp(50 / metre);
       pen.fillStyle = colour("faint");

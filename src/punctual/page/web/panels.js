@@ -86,12 +86,15 @@ function roomText(headroom, untraced, orMore) {
  * @param {string} chosen
  * @param {(device: number) => void} onPick
  */
-export function showLoads(plant, { devices, unrouted }, chosen, onPick) {
+export function showLoads(plant, { devices, flows, unrouted }, chosen, onPick) {
   const { limits } = plant;
   /** @param {{name: string, gateway: boolean}} device */
   const limitOf = ({ name, gateway }) =>
     limits && (gateway ? limits.gateways.find((each) => each.name === name) : limits.relay);
-  const relaying = new Set(devices.map(({ via }) => via));
+  const relaying = new Set([
+    ...devices.map(({ via }) => via),
+    ...flows.flatMap(({ way_down = [] }) => way_down.slice(0, -1)),
+  ]);
   const ranked = plant.devices
     .map(({ name, role }, i) => ({ i, name, gateway: role === "gateway", load: Math.round(devices[i].load) }))
     .filter(({ i, gateway }) => (gateway || relaying.has(i)) && !devices[i].unlisted)
