@@ -1,5 +1,6 @@
 """Gives each test its own copy of a record, to falsify."""
 import shutil
+import tarfile
 import tempfile
 import unittest
 from collections.abc import Callable
@@ -19,7 +20,14 @@ def shifted(line: Line, by_us: int) -> Line:
 
 class Doctoring(unittest.TestCase):
     plant: Path
+    archive: Path  # A kept record is the same each time, whereas what a live run delivers depends on its host.
     original: Path
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.original = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
+        with tarfile.open(cls.archive) as archive:
+            archive.extractall(cls.original)
 
     def setUp(self) -> None:
         self.record = Path(self.enterContext(tempfile.TemporaryDirectory())) / "record"

@@ -1,12 +1,10 @@
-"""The short check of the pilot keeps every promise, and no longer does once its record is doctored."""
+"""A kept record of the pilot keeps every promise, and no longer does once it is doctored.
+
+It is of `check_promises.py plants/pilot RECORD --short`, which test_short_run.py runs live.
+"""
 import json
-import os
 import shutil
-import subprocess
-import sys
-import tempfile
 from collections.abc import Callable
-from pathlib import Path
 
 from check.judge import judge
 from check.record import Record, micros
@@ -22,14 +20,7 @@ SLOW_SENSOR, SLOW = "LT-1026", "LT-1026.PV"
 
 class CheckTest(Doctoring):
     plant = PLANT
-    outcome: subprocess.CompletedProcess[str]
-
-    @classmethod
-    def setUpClass(cls) -> None:
-        cls.original = Path(cls.enterClassContext(tempfile.TemporaryDirectory())) / "record"
-        cls.outcome = subprocess.run([sys.executable, SOURCE / "tools" / "check_promises.py", PLANT, cls.original,
-                                      "--short", "--programs", Path(os.environ["PUNCTUAL"]).parent],
-                                     capture_output=True, text=True)
+    archive = SOURCE / "tests" / "outside" / "pilot-record.tar.xz"
 
     def make_first_callback_late(self, file: str, kind: str, flow: str) -> None:
         """By one microsecond."""
@@ -65,7 +56,7 @@ class CheckTest(Doctoring):
         return next(line[3] for line in self.lines(FIRST) if (line[0], line[2]) == ("reading", READINGS))
 
     def test_every_promise_is_kept(self) -> None:
-        self.assertEqual(self.outcome.returncode, 0, self.outcome.stdout + self.outcome.stderr)
+        self.assertEqual(judge(PLANT, self.record).broken, {})
 
     def test_a_late_reading(self) -> None:
         self.doctor(FIRST, "reading", READINGS, lambda lines: [*lines[:-1], shifted(lines[-1], 120_001)])

@@ -4,10 +4,7 @@ It is of `check_promises.py small RECORD --seed 153 --short`, with each gateway'
 too long to make here, and a kept one is the same each time.
 """
 import json
-import tarfile
-import tempfile
 from collections.abc import Callable
-from pathlib import Path
 from typing import Any
 
 from check.draw import draw_plan
@@ -28,13 +25,12 @@ def between(line: Line, start_s: float, end_s: float) -> bool:
 
 class DrawnTest(Doctoring):
     plant = SOURCE / "tests" / "outside" / "small"
+    archive = plant / "record.tar.xz"
     kept: Record
 
     @classmethod
     def setUpClass(cls) -> None:
-        cls.original = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
-        with tarfile.open(cls.plant / "record.tar.xz") as archive:
-            archive.extractall(cls.original)
+        super().setUpClass()
         cls.kept = Record(cls.plant, cls.original)
 
     def sent_after(self, flow: str, seconds: float) -> tuple[str, int]:

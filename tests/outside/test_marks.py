@@ -1,8 +1,5 @@
 """What excuses a controller's marks and decisions, and what does not, on the record that test_drawn.py describes."""
 import json
-import tarfile
-import tempfile
-from pathlib import Path
 
 from check.judge import judge
 from check.record import micros
@@ -16,12 +13,7 @@ SEAT = "second-controller"
 
 class MarksTest(Doctoring):
     plant = SOURCE / "tests" / "outside" / "small"
-
-    @classmethod
-    def setUpClass(cls) -> None:
-        cls.original = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
-        with tarfile.open(cls.plant / "record.tar.xz") as archive:
-            archive.extractall(cls.original)
+    archive = plant / "record.tar.xz"
 
     def breaches(self, rule: str, flow: str, *statuses: tuple[float, str, str]) -> list[str]:
         """Makes those the flow's only statuses: each is a time in seconds, a state and a cause."""

@@ -1,0 +1,12 @@
+"""The pilot runs live through the short check's faults."""
+import os
+import sys
+from pathlib import Path
+
+from program import SOURCE, ProgramTest
+
+
+class ShortRun(ProgramTest):
+    def test_every_promise_is_kept(self) -> None:
+        self.call(sys.executable, SOURCE / "tools/check_promises.py", SOURCE / "plants/pilot", self.scratch / "record",
+                  "--short", "--programs", Path(os.environ["PUNCTUAL"]).parent)
