@@ -65,9 +65,9 @@ protected:
         return percents;
     }
 
-    /// The public traces are not part of the project. They are looked for in ../shared/data.
-    static std::filesystem::path outside(std::string_view name) {
-        return std::filesystem::path(PUNCTUAL_SOURCE_DIR) / ".." / "shared" / "data" / name;
+    /// traces/README.md has their sources.
+    static std::filesystem::path public_trace(std::string_view name) {
+        return std::filesystem::path(PUNCTUAL_SOURCE_DIR) / "tests/air/traces" / name;
     }
 
 private:
@@ -201,8 +201,7 @@ TEST_F(Traces, InterferenceNeedsPositions) {
 }
 
 TEST_F(Traces, GrenobleHasItsKnownLinksOnceMissingRowsCountAsZero) {
-    const std::filesystem::path file = outside("grenoble.k7.gz");
-    if (!exists(file)) GTEST_SKIP() << "needs " << file;
+    const std::filesystem::path file = public_trace("grenoble.k7.gz");
     const SeriesByEnds series = sort_into_series(read_k7(file));
     std::set<std::size_t> nodes;
     while (nodes.size() < 50) nodes.insert(nodes.size());
@@ -256,8 +255,7 @@ TEST_F(Traces, ANoiseTracesMistakesAreNamed) {
 
 TEST_F(Traces, TheMeyerLibrarysNoiseIsReplayedWithItsKnownShares) {
     Plant plant = huddle(1);
-    plant.radio.noise_trace = outside("meyer-heavy.txt");
-    if (!exists(*plant.radio.noise_trace)) GTEST_SKIP() << "needs " << *plant.radio.noise_trace;
+    plant.radio.noise_trace = public_trace("meyer-heavy.txt.gz");
     Bench bench(plant);
     Samples loud;
     for (int i = 0; i < 196'608; ++i) {
