@@ -7,7 +7,7 @@
 
 export JOBS ?= $(shell nproc)
 # The parts that keep the promises, and those that read users' files.
-SANITIZED := core mesh join manage data_plane scheduler ends wire gateway controller store plant stories
+SANITIZED := core mesh join manage data_plane scheduler ends wire gateway controller store plant stories garbled
 CTEST := ctest -j $(JOBS) --output-on-failure --no-tests=error --no-label-summary
 
 .PHONY: build demo test lint sanitize live ctest figures package clean configure test-packages test-programs

@@ -52,6 +52,16 @@ function(punctual_tests name)
     gtest_discover_tests(test_${name} DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${name})
 endfunction()
 
+# Makes `output`, a copy of the product's `source` with `wrong` in place of `right`. Several changes are parted by |.
+# The linker takes the copy among a program's own sources, and so never looks for the file in its library.
+function(punctual_changed_source output source right wrong)
+    set(original ${PROJECT_SOURCE_DIR}/src/punctual/${source})
+    set(script ${PROJECT_SOURCE_DIR}/cmake/change_source.cmake)
+    add_custom_command(OUTPUT ${output} DEPENDS ${original} ${script} VERBATIM
+        COMMAND ${CMAKE_COMMAND} -DORIGINAL=${original} -DCHANGED=${CMAKE_CURRENT_BINARY_DIR}/${output}
+            -DRIGHT=${right} -DWRONG=${wrong} -P ${script})
+endfunction()
+
 # Makes fuzz_NAME, which fuzzes the library `part` from this folder's fuzz/entry_point.cpp and the further sources given.
 # Only clang links the fuzzer, but its entry point is always there for the linter.
 function(punctual_fuzzer name part)

@@ -13,7 +13,7 @@ constexpr FlowId valve{0};
 /// One valve, whose commands end when the test says so.
 class OneValve final : public ControlPort {
 public:
-    [[nodiscard]] Instant now() const override { return Instant{10s}; }
+    [[nodiscard]] Instant now() const override { return time; }
     [[nodiscard]] const Directory& directory() const override { return listed_; }
     [[nodiscard]] FlowStatus status(FlowId flow) const override {
         return {.flow = flow,
@@ -50,6 +50,7 @@ public:
         for (ControlListener* listener : listeners_) listener->on_status(status(valve));
     }
 
+    Instant time{10s};
     bool opened = false;
     bool reachable = true;
 
@@ -75,6 +76,24 @@ TEST(RegisterBank, ShowsTheLaterOfTwoWritesThatCameTogetherWhicheverIsConfirmedL
     std::array<std::uint16_t, 2> shown{};
     ASSERT_EQ(bank.read(place_of(valve), shown), Refusal::none);
     EXPECT_EQ(shown, two);
+}
+
+TEST(ProcessImage, AValveThatIsWrittenAtItsPeriodIsNeverStaleThoughItsReceiptsComeInThrees) {
+    OneValve port;
+    ProcessImage image(port);
+    port.open(valve);
+    port.enter(FlowState::admitted);
+    const Payload payload = image.format(valve)->pack(std::vector{5.0});
+    for (std::size_t sent = 1; sent <= 12; ++sent) {
+        ASSERT_EQ(image.command({{valve, payload}}, {port.now(), port.now(), 1}), ProcessImage::Dispatch::sent);
+        if (sent % 3 == 0) {
+            for (const std::size_t ago : {3, 2, 1}) port.confirm(sent - ago);
+        }
+        for (int look = 0; look < 10; ++look) {
+            port.time += 25ms;
+            ASSERT_EQ(image.sample(valve, port.now()).quality, sent < 3 ? Quality::none : Quality::good) << sent;
+        }
+    }
 }
 
 struct Writes : testing::Test {

@@ -53,6 +53,8 @@ class RegressionTest(unittest.TestCase):
 
     def test_overload_is_a_plateau_and_valves_come_first(self) -> None:
         self.assertGreater(self.overload["offered_per_s"], 1.7 * self.alarm["offered_per_s"])
+        self.assertLess(BASELINE_IN_THE_OVERLOAD, 0.95 * self.overload["offered_per_s"], "the inputs have changed")
+        self.assertLess(self.overload["promised_share"], 0.95, "this is no longer an overload")
         self.assertGreater(self.overload["promised_per_s"], 0.75 * self.alarm["promised_per_s"])
         self.assertGreater(self.overload["by_priority"]["0"], self.overload["by_priority"]["2"])
 

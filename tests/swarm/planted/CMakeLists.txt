@@ -2,15 +2,9 @@ add_library(planted_hunt OBJECT hunt.cpp)
 target_link_libraries(planted_hunt PUBLIC punctual_swarm)
 
 # Builds the swarm with one line of `source` made wrong, and tests that it reports a failure of this `kind`.
-# Several changes are parted by |.
-# The linker takes the changed copy, and so never looks for the file in its library.
 function(plant_bug name source right wrong kind)
-    set(original ${PROJECT_SOURCE_DIR}/src/punctual/${source})
-    set(changed ${CMAKE_CURRENT_BINARY_DIR}/${name}.cpp)
-    add_custom_command(OUTPUT ${changed} DEPENDS ${original} plant.cmake VERBATIM
-        COMMAND ${CMAKE_COMMAND} -DORIGINAL=${original} -DCHANGED=${changed} -DRIGHT=${right} -DWRONG=${wrong}
-            -P ${CMAKE_CURRENT_SOURCE_DIR}/plant.cmake)
-    add_executable(planted_${name} ${changed})
+    punctual_changed_source(${name}.cpp ${source} "${right}" "${wrong}")
+    add_executable(planted_${name} ${name}.cpp)
     target_link_libraries(planted_${name} PRIVATE planted_hunt)
     add_test(NAME swarm.catches_${name} COMMAND planted_${name} ${kind})
     set_tests_properties(swarm.catches_${name} PROPERTIES LABELS swarm)
