@@ -1,6 +1,6 @@
 #include "punctual/bridge/broker_lag.hpp"
+#include "support/known_issue.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace punctual::bridge {
@@ -47,7 +47,7 @@ TEST_F(Probes, KnownIssueOnARouteThatHasBecomeAQuarterSecondLongerKeepCountingAs
         stalls_with(248ms);
         stalled = stalls_with(254ms);
     }
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(stalled), "stalled");
+    expect_known_issue(stalled, {.right = false, .at_worst = true});
 }
 
 }  // namespace

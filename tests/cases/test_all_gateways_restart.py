@@ -1,8 +1,8 @@
 """How long the pilot carries nothing after all of its gateways have lost power."""
 import csv
-import unittest
 
 from case_test import CaseTest
+from known_issue import below, expect_known_issue
 from program import SOURCE
 
 BACK_AT_S = 17
@@ -28,7 +28,6 @@ class AllGatewaysRestart(CaseTest):
     def test_messages_flow_again_within_fifteen_seconds(self) -> None:
         self.assertLess(self.seconds_to_first_delivery(), 15)
 
-    @unittest.expectedFailure
     def test_known_issue_messages_flow_again_within_three_seconds(self) -> None:
         """The rule `stalled` allows that long. The devices still hold their plans, but the gateways survey anew."""
-        self.assertLess(self.seconds_to_first_delivery(), 3)
+        expect_known_issue(self.seconds_to_first_delivery(), right=below(3), at_worst=below(15))

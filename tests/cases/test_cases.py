@@ -1,11 +1,12 @@
 """Small plants that each once broke a promise, or lost one needlessly. Every run must keep every promise."""
 import json
 import shutil
-import unittest
 from pathlib import Path
 from statistics import mean
 
 from case_test import CASES, CaseTest
+from known_issue import at_least
+from seed_search import expect_on_some_seeds
 
 
 class Cases(CaseTest):
@@ -67,10 +68,6 @@ class Cases(CaseTest):
         self.assertGreaterEqual(mean(shares), 0.5, shares)
         self.assertGreaterEqual(min(shares), 0.45, shares)
 
-    @unittest.expectedFailure
     def test_known_issue_an_overload_of_priority_0_alone_keeps_half(self) -> None:
-        for seed in range(2, 21):
-            self.assertGreaterEqual(self.report(CASES / "priority0-overload", seed)["promised_share"], 0.5)
-
-    def test_an_overload_of_priority_0_alone_keeps_half_on_the_first_seed(self) -> None:
-        self.assertGreaterEqual(self.report(CASES / "priority0-overload", 1)["promised_share"], 0.5)
+        expect_on_some_seeds(lambda seed: float(self.report(CASES / "priority0-overload", seed)["promised_share"]),
+                             right=at_least(0.5), at_worst=at_least(0.4), seeds=20, most_wrong=12, search_to=40)

@@ -3,11 +3,11 @@ import csv
 import json
 import statistics
 import sys
-import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, ClassVar
 
+from known_issue import at_least, expect_known_issue
 from program import SOURCE, ProgramTest
 
 CASES = Path(__file__).resolve().parent
@@ -68,6 +68,5 @@ class HalfAHallRestarts(ProgramTest):
         self.result = json.loads(self.punctual("sim", self.scratch / "hall", scenario, "--json"))
         self.assertEqual(self.result["broken"], {})
 
-    @unittest.expectedFailure
     def test_known_issue_its_flows_are_back_within_ten_seconds(self) -> None:
-        self.assertGreaterEqual(self.result["promised_share"], 0.95)
+        expect_known_issue(self.result["promised_share"], right=at_least(0.95), at_worst=at_least(0.25))

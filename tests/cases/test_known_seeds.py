@@ -1,16 +1,15 @@
-"""Bugs that only some seeds show. Each `setUp` looks for one, and is an error if anything else goes wrong."""
+"""Bugs that only some seeds show. Any run that breaks a promise fails its test."""
 import json
 import os
 import subprocess
 import unittest
-from concurrent.futures import ThreadPoolExecutor
-from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
+from known_issue import above, at_least, equal_to, expect_known_issue
 from lesser_flows import COLUMNS, DEAD_VALVES, LESSER_Q, Plant, flow, own_share
 from program import ProgramTest
-from seed_search import JOBS, first_seed
+from seed_search import expect_on_some_seeds, play_all
 
 PRIORITY_INVERSION = Path(__file__).resolve().parent / "priority-inversion"
 STEP_M = 3.6  # With this path loss, one step is a good link and two are none.
@@ -44,80 +43,79 @@ class OneSeed(ProgramTest):
 
 class ValveInALowerAlarm(OneSeed):
     arguments: list[str] = []
+    seeds, most_marked = 45, 7
 
-    def setUp(self) -> None:
-        super().setUp()
+    def test_known_issue_the_valve_is_not_marked(self) -> None:
         quiet = self.scenario("duration_s = 183\nscore = [60, 180]")
 
-        def shows(seed: int) -> bool:
+        def share_if_marked(seed: int) -> float | None:
             arguments = [f"--seed={seed}", *self.arguments]
             alarm = self.sim(PRIORITY_INVERSION, PRIORITY_INVERSION / "scenarios/s.toml", *arguments)
-            return bool(alarm["held_by_priority"]["0"] < 1 and alarm["by_priority"]["3"] > 0.1
-                        and self.sim(PRIORITY_INVERSION, quiet, *arguments)["held_by_priority"]["0"] == 1)
+            self.assertGreater(alarm["by_priority"]["3"], 0.1, seed)
+            if alarm["held_by_priority"]["0"] == 1:
+                return None
+            self.assertEqual(self.sim(PRIORITY_INVERSION, quiet, *arguments)["held_by_priority"]["0"], 1, seed)
+            return float(alarm["by_priority"]["0"])
 
-        self.seed = first_seed(shows, 1000)
-
-    @unittest.expectedFailure
-    def test_known_issue_the_valve_is_not_marked(self) -> None:
-        self.assertIsNone(self.seed)
+        expect_on_some_seeds(share_if_marked, right=equal_to(None), at_worst=lambda share: (share or 0) > 0.3,
+                             seeds=self.seeds, most_wrong=self.most_marked, search_to=1000)
 
 
 class ValveInALowerAlarmOnANarrowBand(ValveInALowerAlarm):
     arguments = ["--set=radio.channels=[11, 15]"]
+    seeds, most_marked = 10, 7
 
 
 class DeadValves(OneSeed):
-    def setUp(self) -> None:
-        super().setUp()
-        self.seed = first_seed(lambda seed: own_share(self.line(DEAD_VALVES, "with", seed)) <= 0.96
-                               and own_share(self.line(DEAD_VALVES, "without", seed, with_lesser=False)) == 1, 300)
-
-    @unittest.expectedFailure
     def test_known_issue_they_cost_a_higher_priority_nothing(self) -> None:
-        self.assertIsNone(self.seed)
+        def share(seed: int) -> float:
+            with_them = own_share(self.line(DEAD_VALVES, "with", seed))
+            if with_them <= 0.96:
+                self.assertEqual(own_share(self.line(DEAD_VALVES, "without", seed, with_lesser=False)), 1, seed)
+            return with_them
+
+        expect_on_some_seeds(share, right=above(0.96), at_worst=at_least(0.7), seeds=40, most_wrong=4, search_to=1000)
 
 
 class RationInAQuietPlant(OneSeed):
-    def setUp(self) -> None:
-        """Two valves are the only flows, and there is room for both: at one priority, neither misses."""
-        super().setUp()
+    def test_the_lesser_valve_is_not_marked(self) -> None:
+        """Two valves are the only flows, and there is room for both."""
         ranked = Plant(4, 20, [flow(4, "down", 250, 120)], [flow(4, "down", 50, 500, LESSER_Q, 3, 32)],
                        events=[{"type": "open", "at_s": 1, "flows": ["LESSER0"]}])
-        equal = replace(ranked, flows=[flow(4, "down", 250, 120, priority=3)])
-
-        def shows(seed: int) -> bool:
-            report = self.line(ranked, "ranked", seed)
-            return bool(report["held_by_priority"]["3"] < 1 and report["by_priority"]["0"] == 1
-                        and report["scored_drops"].keys() <= {"shed", "duplicate"}  # The ration's are `shed`.
-                        and self.line(equal, "equal", seed)["promised_share"] == 1)
-
-        self.seed = first_seed(shows, 300)
-
-    def test_the_lesser_valve_is_not_marked(self) -> None:
-        self.assertIsNone(self.seed)
+        held = play_all(lambda seed: float(self.line(ranked, "ranked", seed)["held_by_priority"]["3"]), range(1, 301))
+        self.assertEqual([seed for seed, share in enumerate(held, 1) if share < 1], [])
 
 
 class CrashOfALoadedRelay(OneSeed):
+    REPAIRED = 0.9  # Below this share on time, the crash was not repaired at all.
+    shares: dict[int, float] = {}  # By seed, for both tests.
+
     def setUp(self) -> None:
-        """The chain of backbone/test_chain.py."""
+        """The chain of test_chain.py."""
         super().setUp()
         relays = [f"R{i}{side},repeater,{i * STEP_M},{y}" for i in range(1, 5) for side, y in (("a", 0), ("b", 0.3))]
-        plant = self.write(GRID, GATEWAYS + relays + [f"S{i},sensor,{5 * STEP_M},{i / 20}" for i in range(14)],
-                           [f"S{i}.PV,S{i},up,40,40,500,0.95,1,5" for i in range(14)])
-        quiet = self.scenario("duration_s = 90\nscore = [55, 85]\n")
+        self.plant = self.write(GRID, GATEWAYS + relays + [f"S{i},sensor,{5 * STEP_M},{i / 20}" for i in range(14)],
+                                [f"S{i}.PV,S{i},up,40,40,500,0.95,1,5" for i in range(14)])
+        self.quiet = self.scenario("duration_s = 90\nscore = [55, 85]\n")
         event = '[[event]]\ntype = "power_off"\nat_s = 50\ndevices = ["R4b"]'
-        crash = self.scenario(quiet.read_text() + event, "crash")
+        self.crash = self.scenario(self.quiet.read_text() + event, "crash")
 
-        def on_time_share(scenario: Path, seed: int) -> float:
-            return float(self.sim(plant, scenario, f"--seed={seed}")["on_time_share"])
+    def on_time_share(self, seed: int) -> float:
+        if seed not in self.shares:
+            share = self.sim(self.plant, self.crash, f"--seed={seed}")["on_time_share"]
+            if share <= 0.99:
+                self.assertGreater(self.sim(self.plant, self.quiet, f"--seed={seed}")["on_time_share"], 0.998, seed)
+            self.shares[seed] = share
+        return self.shares[seed]
 
-        # Below 0.9, the crash was not repaired at all.
-        self.seed = first_seed(lambda seed: 0.9 < on_time_share(crash, seed) <= 0.99
-                               and on_time_share(quiet, seed) > 0.998, 700)
+    def test_known_issue_the_crash_is_repaired(self) -> None:
+        expect_on_some_seeds(self.on_time_share, right=above(self.REPAIRED), at_worst=above(0.1),
+                             seeds=40, most_wrong=6, search_to=700)
 
-    @unittest.expectedFailure
     def test_known_issue_few_messages_miss_after_the_repair(self) -> None:
-        self.assertIsNone(self.seed)
+        """The test above answers for the seeds that have no repair."""
+        expect_on_some_seeds(self.on_time_share, right=lambda share: not self.REPAIRED < share <= 0.99,
+                             at_worst=above(self.REPAIRED), seeds=40, most_wrong=4, search_to=700)
 
 
 class SlowFlowsAndPoorClocks(OneSeed):
@@ -129,11 +127,9 @@ class SlowFlowsAndPoorClocks(OneSeed):
         scenario = self.scenario("duration_s = 603\nscore = [180, 600]")
         self.assertGreater(self.sim(plant, scenario, "--set=radio.clock_ppm=40")["on_time_share"], 0.97)
         self.share = self.sim(plant, scenario, "--set=radio.clock_ppm=1000")["on_time_share"]
-        self.assertGreater(self.share, 0.25, "they have no path")
 
-    @unittest.expectedFailure
     def test_known_issue_their_messages_are_on_time_at_1000_ppm(self) -> None:
-        self.assertGreater(self.share, 0.95)
+        expect_known_issue(self.share, right=above(0.95), at_worst=above(0.25))
 
 
 class FixedPlant(OneSeed):
@@ -151,38 +147,26 @@ class FixedPlant(OneSeed):
         self.assertEqual(self.loops_held, 4)
 
 
-def swarm_failures(seed: str) -> dict[str, str]:
+def swarm_failures(seed: int) -> dict[str, str]:
     done = subprocess.run([os.environ["PUNCTUAL"], "swarm", f"--from={seed}", "--count=1", "--json"],
                           capture_output=True, text=True)
-    failures: dict[str, str] = json.loads(done.stdout)["failed"].get(seed, {})
+    failures: dict[str, str] = json.loads(done.stdout)["failed"].get(str(seed), {})
+    assert done.returncode == bool(failures), done.stderr
     return failures
 
 
-class SwarmTrialsThatOnceFailed(unittest.TestCase):
-    def test_they_break_no_rule(self) -> None:
-        seeds = "54115", "53041", "6657", "6135", "5990"
-        with ThreadPoolExecutor(JOBS) as pool:
-            for seed, failures in zip(seeds, pool.map(swarm_failures, seeds), strict=True):
-                with self.subTest(seed=seed):
-                    self.assertEqual(failures, {})
+class SwarmTrials(unittest.TestCase):
+    def failures(self, *seeds: int) -> dict[int, dict[str, str]]:
+        return {seed: found for seed, found in zip(seeds, play_all(swarm_failures, seeds), strict=True) if found}
 
+    def test_those_that_once_failed_break_no_rule(self) -> None:
+        self.assertEqual(self.failures(547, 54115, 53041, 6657, 6135, 5990), {})
 
-class SwarmTrial(unittest.TestCase):
-    seeds: tuple[str, ...] = "1000033", "1000091", "1000311", "1000063", "1000166", "1000179"
-    rule = "not_readmitted"
-
-    def setUp(self) -> None:
-        """Any change may draw a trial anew, so this takes the first of several that shows the fault."""
-        for seed in self.seeds:
-            self.failures = swarm_failures(seed)
-            if self.failures:
-                break
-        self.assertLessEqual(self.failures.keys(), {self.rule}, self.failures)
-
-    @unittest.expectedFailure
     def test_known_issue_it_breaks_no_rule(self) -> None:
-        self.assertEqual(self.failures, {})
+        def has_only_a_poor_path(found: dict[str, str]) -> bool:
+            return found.keys() == {"not_readmitted"} and found["not_readmitted"].endswith(
+                (": busy_relay", ": path_too_slow", ": missing"))
 
-
-class SwarmTrialWithABusyRelay(SwarmTrial):
-    seeds = ("52000",)
+        expect_known_issue(self.failures(1000166, 52000, 1000033, 1000091, 1000311, 1000063, 1000179),
+                           right=equal_to({}),
+                           at_worst=lambda failed: len(failed) <= 4 and all(map(has_only_a_poor_path, failed.values())))

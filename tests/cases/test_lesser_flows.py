@@ -1,15 +1,15 @@
 """Flows that are refused, or of the lowest priority, leave the other flows' share as it was."""
 import json
-import unittest
 from concurrent.futures import ThreadPoolExecutor
 from statistics import mean, median
 from typing import Any
 
 import lesser_flows
+from known_issue import below
 from lesser_flows import Plant, draw, own_share
 from program import ProgramTest
+from seed_search import JOBS, expect_on_some_seeds, play_all
 
-JOBS = 5  # CMakeLists.txt tells ctest so.
 # Any added frame draws a run anew, and one fade can cost a flow a tenth of its share. So runs are compared in sums.
 CHANCE = 0.04
 
@@ -40,11 +40,10 @@ class LesserFlows(ProgramTest):
             costs = list(pool.map(cost, range(1, len(plants) + 1)))
         self.assertLess(mean(costs), CHANCE, [round(one, 2) for one in costs])
 
-    def expect_no_cost_on_any(self, plants: list[Plant]) -> None:
-        for seed, plant in enumerate(plants, 1):
-            share = self.share(plant, seed, True)
-            if share < 1 - CHANCE:
-                self.assertLess(self.share(plant, seed, False) - share, CHANCE, f"seed {seed}")
+    def most_cost(self, plant: Plant, seed: int) -> float:
+        """Plays the plant without its lesser flows only if they may have cost more than chance."""
+        share = self.share(plant, seed, True)
+        return (1 if 1 - share < CHANCE else self.share(plant, seed, False)) - share
 
     def test_refused_flows_on_drawn_plants(self) -> None:
         self.expect_no_cost([draw(seed, refused=True) for seed in range(1, 51)])
@@ -74,14 +73,16 @@ class LesserFlows(ProgramTest):
         self.expect_all_carried(lesser_flows.BULKY_SENSOR)
 
     def test_many_sensors_on_trial_at_the_same_priority(self) -> None:
-        self.expect_no_cost_on_any([lesser_flows.MANY_SENSORS_ON_TRIAL] * 60)
+        costs = play_all(lambda seed: self.most_cost(lesser_flows.MANY_SENSORS_ON_TRIAL, seed), range(1, 61))
+        self.assertEqual({seed: cost for seed, cost in enumerate(costs, 1) if cost >= CHANCE}, {})
 
-    @unittest.expectedFailure
     def test_known_issue_priority_3_outlasts_priority_2_on_one_path(self) -> None:
-        for seed in range(1, 101):
+        def lead(seed: int) -> float:
             shares = self.report(lesser_flows.FULL_LINE, seed, True)["by_priority"]
-            self.assertLess(shares["3"] - shares["2"], CHANCE, f"seed {seed}")
+            return float(shares["3"] - shares["2"])
 
-    @unittest.expectedFailure
+        expect_on_some_seeds(lead, right=below(CHANCE), at_worst=below(0.9), seeds=20, most_wrong=14, search_to=200)
+
     def test_known_issue_priority_3_costs_a_promise_on_some_plants(self) -> None:
-        self.expect_no_cost_on_any([draw(seed, refused=False) for seed in range(1, 201)])
+        expect_on_some_seeds(lambda seed: self.most_cost(draw(seed, refused=False), seed),
+                             right=below(CHANCE), at_worst=below(0.5), seeds=50, most_wrong=6, search_to=400)

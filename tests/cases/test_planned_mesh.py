@@ -1,10 +1,10 @@
 """Whole plants, from a cold start."""
 import json
 import sys
-import unittest
 from pathlib import Path
 from typing import Any
 
+from known_issue import at_least, expect_known_issue
 from program import SOURCE, ProgramTest
 
 
@@ -22,11 +22,11 @@ class Pilot(PlannedMesh):
         self.assertGreaterEqual(report["promised_share"], 0.99)
         self.assertGreaterEqual(report["by_priority"]["0"], 0.99)
 
-    @unittest.expectedFailure
     def test_known_issue_it_carries_the_alarm_on_one_channel(self) -> None:
         pilot = SOURCE / "plants/pilot"
         report = self.report(pilot, pilot / "scenarios/alarm.toml", "--set", "radio.channels=[15]")
-        self.assertGreaterEqual(report["promised_share"], 0.99)
+        self.assertEqual(report["broken"], {})
+        expect_known_issue(report["promised_share"], right=at_least(0.99), at_worst=at_least(0.7))
 
 
 class QuietHallThatLosesAGateway(PlannedMesh):

@@ -2,19 +2,20 @@
 import json
 import shutil
 import tomllib
-import unittest
 
+from known_issue import above
 from program import SOURCE, ProgramTest
-from seed_search import first_seed
+from seed_search import expect_on_some_seeds, play_all
 
 MARROWIND = SOURCE / "plants/marrowind"
 GATEWAYS = ("GW-1", "GW-2", "GW-3")
 RETURNS_S = 50
 CELL_IS_BACK = 0.7  # Below this share, the cell is not back at all.
+OTHER_CELLS = 0.05  # The least share that they keep without it.
+SEEDS = 6
 
 
 class GatewayThatWasOff(ProgramTest):
-    """`setUp` finds a seed that shows it, and is an error if anything else goes wrong."""
     off_from_s = 20
     shares: dict[tuple[str, int], float] = {}  # By scenario and seed. A run takes 20 s, so the tests share them.
 
@@ -41,9 +42,6 @@ class GatewayThatWasOff(ProgramTest):
                   'devices = ["GW-1"]\n')
         (self.scratch / "on.toml").write_text(alarm)
         (self.scratch / "off.toml").write_text(alarm + outage)
-        self.seed_without_cell = first_seed(lambda seed: self.promised_share("off.toml", seed) <= CELL_IS_BACK, 40)
-        self.seed = first_seed(lambda seed: CELL_IS_BACK < self.promised_share("off.toml", seed) <= 0.98
-                               and self.promised_share("on.toml", seed) > 0.99, 40)
 
     def promised_share(self, file: str, seed: int) -> float:
         run = (self.scratch / file).read_text(), seed
@@ -53,13 +51,18 @@ class GatewayThatWasOff(ProgramTest):
             self.shares[run] = report["promised_share"]
         return self.shares[run]
 
-    @unittest.expectedFailure
-    def test_known_issue_its_cell_is_back_for_the_alarm(self) -> None:
-        self.assertIsNone(self.seed_without_cell)
+    def expect_some_share_of_at_most(self, share: float) -> None:
+        expect_on_some_seeds(lambda seed: self.promised_share("off.toml", seed), right=above(share),
+                             at_worst=above(OTHER_CELLS), seeds=SEEDS, most_wrong=SEEDS, search_to=40)
 
-    @unittest.expectedFailure
+    def test_the_alarm_is_carried_if_it_stays_on(self) -> None:
+        self.assertGreater(min(play_all(lambda seed: self.promised_share("on.toml", seed), (1, 6))), 0.99)
+
+    def test_known_issue_its_cell_is_back_for_the_alarm(self) -> None:
+        self.expect_some_share_of_at_most(CELL_IS_BACK)
+
     def test_known_issue_an_alarm_after_its_return_keeps_its_share(self) -> None:
-        self.assertIsNone(self.seed)
+        self.expect_some_share_of_at_most(0.98)
 
 
 class GatewayThatHadNotRun(GatewayThatWasOff):

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "controller/sensor_bench.hpp"
 #include "punctual/controller/delivery/pace.hpp"
+#include "support/known_issue.hpp"
 
 // A flow's budget across the lives of its controllers.
 namespace punctual::controller_test {
@@ -95,7 +95,7 @@ TEST_F(Budgets, KnownIssueAStandbysCommandsAgeMissesThatAreStillInThePrimarysOwn
     standby.running = false;
     Seat& restarted = add({valve});
     admit(restarted, valve);
-    EXPECT_NONFATAL_FAILURE(EXPECT_LT(left(restarted, valve), 20), "left");
+    expect_known_issue(left(restarted, valve), {.right = testing::Lt(20), .at_worst = testing::Eq(20)});
 }
 
 TEST_F(Budgets, AValvesCheckpointsWithOneSerialAreOrdered) {
@@ -194,7 +194,8 @@ struct Absence : Budgets {
         const std::int64_t missed =
             (absent->marks(pressure).at(0).since - cut_at) / 50ms + 1 + 40 * std::ssize(other->marks(pressure));
         EXPECT_LE(left(*absent, pressure), 100 - missed);
-        EXPECT_GE(left(*absent, pressure), 100 - missed - 4);
+        // A lost reading has no time stamp. That leaves one in doubt at each mark, and at each end of the absence.
+        EXPECT_GE(left(*absent, pressure), 100 - missed - std::ssize(other->marks(pressure)) - 2);
     }
 
     Instant cut_at;
@@ -448,7 +449,7 @@ TEST_F(TwoAtOnce, StayWithinASmallBudget) { EXPECT_LE(promised_misses(0.99, 50ms
 
 TEST_F(TwoAtOnce, LimitOverdrawTheSmallestBudget) {
     const int missed = promised_misses(0.999, 250ms);
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(missed, 2), "missed");
+    expect_known_issue(missed, {.right = testing::Le(2), .at_worst = testing::Le(3)});
 }
 
 TEST_F(Budgets, AControllerWhoseLinksCloseRisksNoMoreThanItsSuccessorCharges) {
@@ -506,7 +507,7 @@ TEST_F(Budgets, KnownIssueWithOneGatewayOfThreeOffTheRestartOfAnotherMarksAValve
     commands(seat, 1);
     seat.controller.on_link_up(now, LinkId{2}, {.gateway = Address{2}});
     commands(seat, 10);
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(seat.marks(valve).empty()), "marks");
+    expect_known_issue(seat.marks(valve), {.right = testing::IsEmpty(), .at_worst = testing::SizeIs(1)});
 }
 
 TEST_F(Budgets, AnAlarmThatBeginsAsItsControllerIsCutOffStaysWithinTheCharge) {
@@ -567,7 +568,7 @@ TEST_F(Budgets, KnownIssueAControllerWhoseAnswersTakeOverASecondPromisesNothing)
     wire_lag = 1200ms;
     Seat& seat = add({pressure});
     repeat(400, 250ms, [&](int) { sample(pressure); });
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seat.state(pressure), FlowState::admitted), "state");
+    expect_known_issue(seat.state(pressure), {.right = FlowState::admitted, .at_worst = FlowState::refused});
 }
 
 /// The parameter is the controller's round trip to the gateways, in ms.
@@ -636,7 +637,7 @@ TEST_F(Budgets, KnownIssueAControllerWhoseAnswersTakeNearlyASecondMarksASlowSens
     Seat& seat = add({pressure});
     repeat(100, 1s, [&](int) { sample(pressure); });
     ASSERT_GE(seat.readings.size(), 95);
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(seat.marks(pressure).empty()), "marks");
+    expect_known_issue(seat.marks(pressure).size(), {.right = testing::Eq(0), .at_worst = testing::Le(25)});
 }
 
 TEST_F(Budgets, OneLostGatewayOfThreeKeepsNoFlowOut) {
@@ -825,7 +826,7 @@ TEST_F(Relapses, LimitAPathThatFailsOnlyWhenPromisedIsReadmittedAfterEachLull) {
     Seat& seat = add({pressure});
     for (int mark = 0; mark < 3; ++mark) fail_once(seat);
     const std::int64_t missed = fail_once(seat) / 50ms + fail_once(seat) / 50ms;
-    EXPECT_NONFATAL_FAILURE(EXPECT_LT(missed, 13), "missed");
+    expect_known_issue(missed, {.right = testing::Lt(13), .at_worst = testing::Le(26)});
 }
 
 TEST(Pace, JitterAboutThreeQuartersOfThePeriodIsNoChange) {
@@ -880,7 +881,7 @@ TEST_F(Budgets, LimitASensorOverItsRateOverdrawsItsWindowWhileItCannotBeHeard) {
         sample(pressure, std::nullopt);
         run_for(10ms);
     }
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(missed, 100), "missed");
+    expect_known_issue(missed, {.right = testing::Le(100), .at_worst = testing::Le(200)});
 }
 
 /// A sensor with a period of a minute restarts ten times in five, and samples as it starts.
@@ -939,7 +940,7 @@ TEST_F(Budgets, LimitAControllerThatStallsTellsItsApplicationNothing) {
     seat.running = true;
     run_for(1ms);
     const std::size_t missed = 34 - (seat.readings.size() - handed_over);
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(missed, 20), "missed");
+    expect_known_issue(missed, {.right = testing::Le(20), .at_worst = testing::Le(32)});
 }
 
 TEST_F(Budgets, LimitDisksThatAllGoBackInTimeRefillABudget) {
@@ -953,7 +954,8 @@ TEST_F(Budgets, LimitDisksThatAllGoBackInTimeRefillABudget) {
     checkpoints = backup;
     Seat& second = add({pressure});
     readings(20);
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(left(second, pressure), left(first, pressure)), "second");
+    expect_known_issue(left(second, pressure),
+                       {.right = testing::Le(left(first, pressure)), .at_worst = testing::Le(100)});
 }
 
 TEST_F(Budgets, AnAlarmThatBeginsUnheardInAControllersLastPeriodIsCharged) {

@@ -1,8 +1,8 @@
 // Open bugs of the controller. The last check of each test is expected to fail.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "controller/sensor_bench.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::controller_test {
 namespace {
@@ -45,7 +45,7 @@ TEST(Pauses, KnownIssueOneJustBeforeTheCallbackMakesAReadingLate) {
     ASSERT_GT(unpaused.last_look, 1);
     for (int look = 1; look < unpaused.last_look; ++look) ASSERT_FALSE(PausedProgram(look).late) << look;
     const bool late = PausedProgram(unpaused.last_look).late;
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(late), "late");
+    expect_known_issue(late, {.right = false, .at_worst = true});
 }
 
 struct OneSensor : testing::Test, SensorBench {
@@ -85,7 +85,7 @@ TEST_F(RestartsInASilence, OneStaysWithinTheBudget) { EXPECT_LE(promised_misses(
 
 TEST_F(RestartsInASilence, LimitASecondOverdrawsIt) {
     const int missed = promised_misses(2);
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(missed, 20), "missed");
+    expect_known_issue(missed, {.right = testing::Le(20), .at_worst = testing::Le(21)});
 }
 
 /// A path that fails for 2.5 s whenever its flow is admitted has had its three free marks.
@@ -117,7 +117,7 @@ TEST_F(FourthRelapse, LimitIsFreeAgainOnceAnotherGatewayHasGoneAndCome) {
     gateways[2].running = true;
     readings(20);
     const Duration promised_for = fail_once();
-    EXPECT_NONFATAL_FAILURE(EXPECT_LT(promised_for, 1s), "promised_for");
+    expect_known_issue(promised_for, {.right = testing::Lt(1s), .at_worst = testing::Le(2s)});
 }
 
 }  // namespace

@@ -1,9 +1,9 @@
 // That a mark comes when it should, and for the right cause.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "controller/bench.hpp"
 #include "punctual/controller/delivery/pause_watch.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::controller_test {
 namespace {
@@ -163,7 +163,7 @@ TEST_F(SpentInAnAlarm, LimitAfterAGatewaysReturnAnAlarmThatBeginsInAStallOverdra
     seat->running = true;
     run_for(1ms);
     const int missed = 34 - static_cast<int>(seat->readings.size() - handed_over);
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(missed, left), "missed");
+    expect_known_issue(missed, {.right = testing::Le(left), .at_worst = testing::Le(32)});
 }
 
 /// A valve is sent a command every second, and for 8 s a hop warns and every third is lost.
@@ -193,7 +193,7 @@ TEST_F(SlowValveBehindAWeakLink, SitsOutALullThatIsLongerThanItsTrouble) {
 // No controller can tell this from a repair.
 TEST_F(SlowValveBehindAWeakLink, KnownIssueIsReadmittedInALongLull) {
     const FlowState state = after_a_lull_of(17);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, FlowState::degraded), "state");
+    expect_known_issue(state, {.right = FlowState::degraded, .at_worst = FlowState::admitted});
 }
 
 TEST_F(Marks, KnownIssueALossOfAThirdThatNoHopSeesIsMarkedLate) {
@@ -204,7 +204,7 @@ TEST_F(Marks, KnownIssueALossOfAThirdThatNoHopSeesIsMarkedLate) {
         i % 2 == 0 ? sample(pressure, i % 6 == 0 ? std::nullopt : std::optional(10ms)) : prove(pressure);
     });
     const Duration took = seat.marks(pressure).at(0).since - first_miss;
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(took, 2s), "took");
+    expect_known_issue(took, {.right = testing::Le(2s), .at_worst = testing::Le(4s)});
 }
 
 /// Four outages of 3 s, each as soon as the flow is admitted, then 20 s of calm and a fifth.
@@ -246,7 +246,7 @@ TEST_F(FiveOutages, ASensorThatRestartedIsBackWithinAMinute) {
 
 TEST_F(FiveOutages, LimitOneWhosePathFailedStaysOutForOverAMinute) {
     const Duration out_for = stays_out_after([&] { readings(30, std::nullopt); });
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(out_for, 60s), "out_for");
+    expect_known_issue(out_for, {.right = testing::Le(60s), .at_worst = testing::Le(170s)});
 }
 
 TEST(PauseWatch, NeitherLossNorANewBlockNorASlowSenderIsAStop) {
@@ -277,7 +277,8 @@ TEST_F(Marks, KnownIssueAHeartbeatThatStandsForASecondAtARelayMakesItsDeviceSile
     run_for(2350ms);
     tell(wire::Evidence{.proofs = {{.flow = pressure, .sent_after = sent}}});
     ASSERT_EQ(seat.marks(pressure).size(), 1);
-    EXPECT_NONFATAL_FAILURE(EXPECT_NE(seat.marks(pressure).front().cause, Cause::device_silent), "device_silent");
+    expect_known_issue(seat.marks(pressure).front().cause,
+                       {.right = testing::Ne(Cause::device_silent), .at_worst = Cause::device_silent});
 }
 
 TEST_F(Marks, KnownIssueAPathThatMissesInBurstsIsMarkedThreeTimesInAMinute) {
@@ -293,7 +294,7 @@ TEST_F(Marks, KnownIssueAPathThatMissesInBurstsIsMarkedThreeTimesInAMinute) {
         marks += admitted && seat.state(pressure) == FlowState::degraded ? 1 : 0;
         readings(220);
     }
-    EXPECT_NONFATAL_FAILURE(EXPECT_LT(marks, 3), "marks");
+    expect_known_issue(marks, {.right = testing::Lt(3), .at_worst = testing::Eq(3)});
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
-#include <gtest/gtest-spi.h>
-
 #include "data_plane/plans.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -126,7 +125,7 @@ TEST(Forwarding, KnownIssueASlowSensorWithACleanRecordFitsThoughItsBoundDoesNot)
     rig.repeat(23ms, 10s, [&] { rig.send(leaf, level, {.deadline = 1s}); });
     const FlowSpec flow = sensor(assess(rig, leaf, sensor(1s)).bound.value() - 5ms);
     const PathReport path = rig[leaf].assess(rig.now(leaf), flow, {.pace = 1s, .proven = true}).value();
-    EXPECT_NONFATAL_FAILURE(EXPECT_NE(path.verdict, Verdict::fits), "verdict");
+    expect_known_issue(path.verdict, {.right = testing::Ne(Verdict::fits), .at_worst = Verdict::fits});
 }
 
 TEST(Forwarding, AReadingsBoundFollowsAHopThatItCannotSee) {

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "ends/rig.hpp"
 #include "punctual/mesh/frame/message_key.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -157,7 +157,7 @@ TEST_F(Commands, KnownIssueTheOnlyCommandOfANewControllerIsLostOnASlowFlash) {
     join();
     device_flash.before_fence = [&] { now += flow.deadline + 1ms; };
     relay(issued(5 * serial_block));
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(commands.size(), 1), "");
+    expect_known_issue(commands, {.right = testing::SizeIs(1), .at_worst = testing::IsEmpty()});
 }
 
 TEST_F(Commands, AreNotHandedOverAgainAfterARestart) {
@@ -521,7 +521,7 @@ TEST_F(Commands, KnownIssueAreHandedOverLateIfARevokedRelayLiesAboutTheirAge) {
     held.expires = now + flow.deadline / 2;
     relay(held);
     run_for(flow.deadline);
-    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(commands, ElementsAre()), "commands");
+    expect_known_issue(commands, {.right = testing::IsEmpty(), .at_worst = testing::SizeIs(1)});
 }
 
 }  // namespace

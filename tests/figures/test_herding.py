@@ -8,12 +8,12 @@ from figures.first_version import KeptFigures
 from figures.jobs import PUNCTUAL, Job
 from figures.lab import Lab
 from figures.study import Study
+from known_issue import above, expect_known_issue
 from plantgen import scenarios
 from plantgen.files import read_plant
 
 
 class HerdingTest(unittest.TestCase):
-    @unittest.expectedFailure
     def test_known_issue_busy_relays_collapse_when_their_load_doubles(self) -> None:
         """About every second seed shows it, and the first that does ends the test."""
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
@@ -25,4 +25,9 @@ class HerdingTest(unittest.TestCase):
         for seed in range(1, 21):
             jobs = [Job(PUNCTUAL, plant, alarm, seed)]
             lab.run(jobs)
-            self.assertGreater(lab.runs(jobs)[0].summary["promised_share"], 0.99, f"seed {seed}")
+            self.assertEqual(lab.failures, {})
+            summary = lab.runs(jobs)[0].summary
+            self.assertEqual(summary["broken"], {}, f"seed {seed}")
+            if summary["promised_share"] <= 0.99:
+                break
+        expect_known_issue(summary["promised_share"], right=above(0.99), at_worst=above(0.2))

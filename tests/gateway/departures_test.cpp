@@ -1,10 +1,10 @@
 // Gateways that are taken out of the plant, with whatever only they and one other had.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "gateway/lost_disks.hpp"
 #include "punctual/core/lineage.hpp"
 #include "punctual/gateway/stored_format.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::testing {
 namespace {
@@ -307,7 +307,7 @@ TEST_F(RemovedWitness, LimitLeavesNobodyToShowThatAFolderWasRolledBack) {
     restore(cluster, 0, backup);
     const Answer answer = without_it();
     EXPECT_LT(answer.serials.size(), cluster.heard.size());
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(answer.whole), "whole");
+    expect_known_issue(answer.whole, {.right = false, .at_worst = true});
 }
 
 /// GW-0 runs on after it is taken off the lists. Only it and GW-1 have the last readings: GW-2 is slow to get them.
@@ -520,7 +520,7 @@ TEST_F(Renamings, LimitHideTheLossOfAStoreThatOnlyAnotherLostOneHadMet) {
     cluster.run_for(10s);
     const Answer answer = ask_all(cluster);
     ASSERT_LT(answer.serials.size(), cluster.handovers.size());
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(answer.whole), "whole");
+    expect_known_issue(answer.whole, {.right = false, .at_worst = true});
 }
 
 TEST_F(Renamings, LeaveAnOldMachineThatIsStartedAgainUnsureOfLaterRows) {

@@ -1,7 +1,7 @@
 // Open bugs of the gateways. The last check of each test is expected to fail.
-#include <gtest/gtest-spi.h>
 
 #include "gateway/lost_disks.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::testing {
 namespace {
@@ -18,7 +18,7 @@ TEST(Serving, KnownIssueACellWithNoOtherWayWaitsOverTenSecondsIfTheControllerDie
         if (!cluster[0].serving) away += 100ms;
     }
     ASSERT_TRUE(cluster[0].serving);
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(away, 10s), "away");
+    expect_known_issue(away, {.right = ::testing::Le(10s), .at_worst = ::testing::Le(16s)});
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
-#include <gtest/gtest-spi.h>
-
 #include "gateway/lost_disks.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::testing {
 namespace {
@@ -31,7 +30,7 @@ TEST(RolledBackTogether, LimitWithNoControllerRunningLackRowsWithNoWarning) {
     cluster.run_for(5s);
     const Answer answer = ask_all(cluster);
     ASSERT_LT(answer.serials.size(), cluster.handovers.size());
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(answer.whole), "whole");
+    expect_known_issue(answer.whole, {.right = false, .at_worst = true});
 }
 
 TEST(PowerCut, OfTwoGatewaysPutsNoEarlierCommandInDoubt) {

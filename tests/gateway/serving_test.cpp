@@ -1,9 +1,9 @@
 #include "punctual/gateway/serving.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "gateway/cluster.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::testing {
 namespace {
@@ -82,7 +82,7 @@ TEST(Serving, KnownIssueAGatewayThatHearsOneOfTwoControllersWithValvesAndAMajori
         ring.on_pong(now, ring.others().at(1).address, {.ping_sent_at = now, .controllers = {{2, true}}});
         serves = serving.update(now, true, {{1, true}}, ring, cluster[0]);
     }
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(serves), "serves");
+    expect_known_issue(serves, {.right = false, .at_worst = true});
 }
 
 }  // namespace

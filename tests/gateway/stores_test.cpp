@@ -1,8 +1,8 @@
 // Disks that look whole and are not.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "gateway/lost_disks.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::testing {
 namespace {
@@ -272,7 +272,7 @@ TEST_F(EveryGateway, LimitFromItsFoundingFolderWithNoControllerRunningIsNotRepor
     for (const std::size_t gateway : {0, 1}) replace_machine(cluster, gateway);
     cluster.known_lives.clear();
     start();
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(called_whole(cluster)), "called_whole");
+    expect_known_issue(called_whole(cluster), {.right = false, .at_worst = true});
 }
 
 // One gateway alone acknowledges nothing. But only its disk knew that it had been alone.
@@ -286,7 +286,7 @@ TEST(Stores, LimitReplacingTheOnlyGatewayThatHasRunIsALoss) {
     for (const std::size_t gateway : {0, 1}) replace_machine(cluster, gateway, Provisioned::later);
     for (const std::size_t gateway : {0, 1}) cluster.start(gateway);
     cluster.run_for(10s);
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(called_whole(cluster)), "called_whole");
+    expect_known_issue(called_whole(cluster), {.right = true, .at_worst = false});
 }
 
 TEST(Stores, AClientThatOnlyReadsCannotPutALossOnRecord) {
@@ -723,7 +723,7 @@ TEST(Stores, LimitALossIsNotWarnedOfAtTheRowsOwnTimesIfNoDiskSawTheirClocksStep)
         for (const std::size_t gateway : {0, 1}) cluster[gateway].clock_step = 0s;
     });
     const auto reply = cluster.ask(2, {1, sensor, wire::RowKind::arrival, at, at + 1s, 0, 10});
-    EXPECT_NONFATAL_FAILURE(EXPECT_NE(reply.loss, ""), "reply.loss");
+    expect_known_issue(reply.loss, {.right = ::testing::Ne(""), .at_worst = ::testing::IsEmpty()});
 }
 
 TEST(Stores, ADiskThatHangsSaysSoInsteadOfKeepingAQueryWaiting) {

@@ -1,12 +1,12 @@
 #include "punctual/live/provisioning/disk_owner.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "punctual/gateway/stored_messages.hpp"
 #include "punctual/host/boot_counter_file.hpp"
 #include "punctual/plant/plant.hpp"
 #include "punctual/store/sqlite_store.hpp"
+#include "support/known_issue.hpp"
 #include "support/scratch_folder.hpp"
 
 namespace punctual::live {
@@ -116,7 +116,7 @@ TEST_F(DiskOwners, RefuseAReleasedStoreWhoseNumbersMeanOtherNames) {
 TEST_F(DiskOwners, LimitCannotRefuseAnotherPlantsReleasedStoreThatIsThereAtTheUpgrade) {
     own.count_boot();
     own.put_in(released);
-    EXPECT_NONFATAL_FAILURE(EXPECT_NE(own.start(), ""), "");
+    expect_known_issue(own.start(), {.right = testing::Ne(""), .at_worst = testing::IsEmpty()});
 }
 
 TEST(SqliteStoreOpening, PutsWhatItOwesIntoTheFirstWrite) {

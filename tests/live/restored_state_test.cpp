@@ -1,6 +1,5 @@
 // Provisioning from a state folder that has lost files, or has gone back.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "punctual/client/device_setup.hpp"
 #include "punctual/host/boot_counter_file.hpp"
@@ -11,6 +10,7 @@
 #include "punctual/live/provisioning/provision.hpp"
 #include "punctual/live/provisioning/revoked_list.hpp"
 #include "punctual/mesh/frame/message_key.hpp"
+#include "support/known_issue.hpp"
 #include "support/scratch_folder.hpp"
 
 namespace punctual::live {
@@ -121,7 +121,7 @@ TEST_F(RevokedDevice, KnownIssueStillHoldsTheHopKeysOfTheMesh) {
     again();
     const DeviceKeys in_force = client::read_device_setup(state.device("PV-1003")).keys;
     ASSERT_NE(in_force.device, stolen.device);
-    EXPECT_NONFATAL_FAILURE(EXPECT_NE(in_force.frame, stolen.frame), "frame");
+    expect_known_issue(in_force.frame, {.right = testing::Ne(stolen.frame), .at_worst = stolen.frame});
 }
 
 TEST_F(RestoredState, UsesNoBootCountAgain) {

@@ -7,10 +7,10 @@ import signal
 import sqlite3
 import subprocess
 import time
-import unittest
 import urllib.request
 from pathlib import Path
 
+from known_issue import equal_to, expect_known_issue
 from live_plant import FLOWS, ServingTest, eventually
 
 
@@ -57,13 +57,14 @@ class FailedDisk(ServingTest):
             self.assertIn("goes on as it was", self.await_words("waits for its disk|kept its place|goes on as it was"))
         eventually(lambda: "kept its place" in self.attempt("restart", self.folder)[0]["text"])
 
-    @unittest.expectedFailure
     def test_known_issue_a_restart_is_given_up_if_the_store_hangs_as_it_is_closed(self) -> None:
         eventually(lambda: self.has_metric("serving"))
         # Closing the store opens this file, and nobody reads the pipe.
         os.mkfifo(self.folder / "disk/reserve")
         self.gateway.send_signal(signal.SIGUSR2)
-        self.assertIn("goes on as it was", self.await_words("waits for its disk|goes on as it was"))
+        said = self.await_words("waits for its disk|goes on as it was")
+        self.assertIsNone(self.gateway.poll())
+        expect_known_issue("goes on as it was" in said, right=equal_to(True), at_worst=equal_to(False))
 
     def fail_once_it_is_checked(self) -> Path:
         """Opening the store removes `reserve`, which no write and no check touches. Returns what prevents that."""
@@ -78,10 +79,12 @@ class FailedDisk(ServingTest):
         self.fail_once_it_is_checked().rmdir()
         self.await_words("kept its place")
 
-    @unittest.expectedFailure
     def test_known_issue_a_restart_outlasts_a_long_failure_after_the_store_is_closed(self) -> None:
         self.fail_once_it_is_checked()
-        self.assertRaises(subprocess.TimeoutExpired, self.gateway.wait, 60)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            self.gateway.wait(60)
+        # It gives up with an error, and does not crash.
+        expect_known_issue(self.gateway.returncode, right=equal_to(None), at_worst=equal_to(3))
 
     def test_commands_go_by_the_lists_of_the_others(self) -> None:
         self.fail_writes_beyond(0)

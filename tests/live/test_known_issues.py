@@ -1,7 +1,7 @@
-"""Open bugs that need real parts to show. Each test fails at its last line."""
+"""Open bugs that need real parts to show. Each is expected at its test's last line."""
 import shutil
-import unittest
 
+from known_issue import equal_to, expect_known_issue
 from live_plant import DEVICES, FLOWS, GATEWAYS, ServingTest, eventually
 from test_renamed_gateways import is_one
 
@@ -15,7 +15,6 @@ class KnownIssues(ServingTest):
             self.start("gateway", self.state / "gateways" / name)
         eventually(lambda: self.start("modbus", "--map").communicate()[0])
 
-    @unittest.expectedFailure
     def test_known_issue_an_air_that_plays_events_hears_a_new_device(self) -> None:
         self.scenario.write_text('duration_s = 600\n[[event]]\nat_s = 500\ntype = "loss"\ndrop = 0.1\n')
         self.start("air", self.plant, self.scenario, "--folder", self.provision() / "air")
@@ -25,8 +24,10 @@ class KnownIssues(ServingTest):
         (self.plant / "devices.csv").write_text(DEVICES + "PT-5,sensor,4,4\n")
         (self.plant / "flows.csv").write_text(FLOWS + "PT-5.PV,PT-5,up,200,500,0.9\n")
         self.provision_again()
-        self.start("devices", self.state / "devices", "PT-5")
-        eventually(lambda: self.readings("PT-5.PV"), patience_s=5)
+        newcomer = self.start("devices", self.state / "devices", "PT-5")
+        heard = {line["flow"] for line in self.attempt("watch", "--for", "6") if line["event"] == "reading"}
+        self.assertIsNone(newcomer.poll())
+        expect_known_issue(heard, right=equal_to({"PT-1.PV", "PT-5.PV"}), at_worst=equal_to({"PT-1.PV"}))
 
     def test_a_gateways_backup_links_to_one_that_has_come_back(self) -> None:
         self.provision()

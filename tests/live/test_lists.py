@@ -2,8 +2,8 @@
 import json
 import shutil
 import signal
-import unittest
 
+from known_issue import expect_known_issue
 from live_plant import DEVICES, FLOWS, GATEWAYS, ServingTest, eventually
 
 
@@ -187,8 +187,8 @@ class Lists(ServingTest):
         apply.communicate()
         self.assertNotIn("61.5", self.listed())
 
-    @unittest.expectedFailure
     def test_known_issue_a_killed_trial_leaves_the_old_row(self) -> None:
         self.run_plant()
         self.kill_a_trial()
-        self.assertNotIn("61.5", self.listed())
+        expect_known_issue(self.listed(), right=lambda rows: "61.5" not in rows,
+                           at_worst=lambda rows: all(f"PT-{n}.PV" in rows for n in (1, 2, 3)))

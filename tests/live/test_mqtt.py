@@ -2,16 +2,17 @@
 import itertools
 import json
 import os
+import re
 import shutil
 import signal
 import socket
 import subprocess
 import time
-import unittest
 from pathlib import Path
 from typing import Any
 from unittest import mock
 
+from known_issue import equal_to, expect_known_issue
 from live_plant import FLOWS, LiveTest, eventually
 
 ODD_NAME = "Süd/#1 +5%$"
@@ -137,14 +138,14 @@ class Mqtt(LiveTest):
         assert bridge.stderr
         self.assertIn("size of packets", next((line for line in bridge.stderr if "dropped" in line), ""))
 
-    @unittest.expectedFailure
     def test_known_issue_messages_that_the_broker_discards_count_as_dropped(self) -> None:
         self.start_broker("allow_anonymous true\nmessage_size_limit 60")
         bridge = self.start_bridge_with_its_log()
         eventually(lambda: self.messages("punctual/bridge") == {"punctual/bridge": {"online": True}})
         self.assertEqual(self.messages("punctual/readings/+"), {})
         bridge.terminate()
-        self.assertNotIn(" 0 dropped", bridge.communicate()[1])
+        dropped = int(re.findall(r"(\d+) dropped", bridge.communicate()[1])[-1])
+        expect_known_issue(dropped, right=lambda count: count > 0, at_worst=equal_to(0))
 
     def test_an_expired_certificate_is_named(self) -> None:
         self.call("openssl", "req", "-newkey", "ed25519", "-nodes", "-subj", "/CN=localhost", "-keyout", "broker.key",
@@ -190,7 +191,6 @@ class Mqtt(LiveTest):
         # The next message after the stall takes a probe along, so it may go a period later, and then 300 ms more.
         self.assertEqual([time_ms for time_ms in old if stopped_ms + 500 < time_ms < resumed_ms - 500], [])
 
-    @unittest.expectedFailure
     def test_known_issue_no_reading_that_a_stalled_broker_held_says_good(self) -> None:
         broker = self.start_broker()
         self.start("mqtt", "--broker", self.port)
@@ -207,7 +207,9 @@ class Mqtt(LiveTest):
         resumed_ms = 1000 * time.time()
         broker.send_signal(signal.SIGCONT)
         held = itertools.takewhile(lambda reading: reading["sampled_ms"] < resumed_ms, good)
-        self.assertFalse([old for old in held if stopped_ms < old["sampled_ms"] < old["valid_until_ms"] < resumed_ms])
+        into_the_stall_ms = [float(old["sampled_ms"]) - stopped_ms for old in held
+                             if stopped_ms < old["sampled_ms"] < old["valid_until_ms"] < resumed_ms]
+        expect_known_issue(into_the_stall_ms, right=equal_to([]), at_worst=lambda times: max(times) < 1000)
 
     def test_a_revoked_bridge_goes_offline_and_says_why(self) -> None:
         self.start_broker()

@@ -1,12 +1,13 @@
 """The MQTT bridge with TLS, while its broker is away."""
 import os
+import select
 import shutil
 import socket
 import subprocess
 import time
-import unittest
 from pathlib import Path
 
+from known_issue import equal_to, expect_known_issue
 from live_plant import ServingTest, eventually
 
 
@@ -83,15 +84,16 @@ class MqttReturn(ServingTest):
         self.silence("::1")
         self.find_restarted_broker_by_name()
 
-    @unittest.expectedFailure
     def test_known_issue_a_first_address_that_accepts_and_says_nothing_does_not_hide_the_second(self) -> None:
         mute = self.enterContext(socket.create_server(("::1", self.port), family=socket.AF_INET6))
         mute.settimeout(30)
         self.start_broker()
         self.start_bridge_by_name()
         self.enterContext(mute.accept()[0])
-        # The bridge gives up a connection that has had no answer for 5 s.
-        eventually(self.published, patience_s=15)
+        # The bridge gives up a connection that has had no answer for 5 s, and should then try the other address.
+        outcome = eventually(lambda: "published" if self.published() else
+                             "tried the first again" if select.select([mute], [], [], 0)[0] else None)
+        expect_known_issue(outcome, right=equal_to("published"), at_worst=equal_to("tried the first again"))
 
     def test_it_soon_says_that_a_host_is_silent(self) -> None:
         self.silence("127.0.0.1")

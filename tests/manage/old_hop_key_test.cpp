@@ -1,5 +1,4 @@
 // How a device comes to use a hop key that a revoked device knows. See journal/review-of-the-planned-link-layer.md.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "manage/sample_plan.hpp"
@@ -7,6 +6,7 @@
 #include "punctual/mesh/manage/member.hpp"
 #include "punctual/mesh/manage/plan_codec.hpp"
 #include "punctual/wire/core_fields.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -96,7 +96,7 @@ TEST_F(AfterARevocation, ADeviceThatRestartsAndIsToldAnOldTimeRefusesARecording)
 }
 
 TEST_F(AfterARevocation, KnownIssueADeviceThatNoNewKeyReachesTrustsTheOldOneADayLater) {
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(takes_a_forged_deadline(old_key, now + 24h)), "takes_a_forged_deadline");
+    expect_known_issue(takes_a_forged_deadline(old_key, now + 24h), {.right = false, .at_worst = true});
 }
 
 }  // namespace

@@ -1,11 +1,11 @@
 #include <fmt/core.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "memory/heap.hpp"
 #include "punctual/plant/limits.hpp"
 #include "punctual/sim/plant_builder.hpp"
 #include "punctual/sim/simulation.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::sim {
 namespace {
@@ -55,7 +55,7 @@ TEST(DeviceMemory, SufficesForSixteenValvesOnTheOnlyRelayOfACrowd) {
 
 TEST(DeviceMemory, KnownIssueDoesNotSufficeThereForAllTheValvesThatCheckAllows) {
     const std::size_t largest = state_of_a_crowds_only_relay(limits::flows_of_a_device / 2);
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(largest, device_memory), "largest");
+    expect_known_issue(largest, {.right = testing::Le(device_memory), .at_worst = testing::Le(200 * 1024)});
 }
 
 TEST(DeviceMemory, SufficesForAllTheValvesThatCheckAllows) {

@@ -1,10 +1,10 @@
 // A heartbeat's tag covers no time, so whoever has the hop key can date it anew. See
 // journal/review-of-the-planned-link-layer.md.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "mesh/fakes.hpp"
 #include "punctual/mesh/ends/sink.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -20,7 +20,8 @@ TEST(RecordedHeartbeat, KnownIssueIsASignOfLifeAnHourLater) {
         ASSERT_TRUE(sink.on_message(start, heartbeat));
         heartbeat.expires += 1h;
         sink.on_message(start + 1h, heartbeat);
-        EXPECT_NONFATAL_FAILURE(EXPECT_LE(log.proofs.back().sent_after, start), "sent_after");
+        expect_known_issue(log.proofs.back().sent_after,
+                           {.right = testing::Le(start), .at_worst = testing::Le(start + 1h)});
     }
 }
 

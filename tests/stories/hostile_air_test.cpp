@@ -1,9 +1,9 @@
 // Forged acknowledgements and jamming.
-#include <gtest/gtest-spi.h>
 
 #include <set>
 
 #include "stories/story.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual {
 namespace {
@@ -33,7 +33,7 @@ TEST_F(ShortFade, CostsNoReading) { EXPECT_EQ(arrived_of_those_sent_in_it(), 1);
 TEST_F(ShortFade, KnownIssueCostsReadingsIfBareAcknowledgementsAreForged) {
     forged = true;
     const double share = arrived_of_those_sent_in_it();
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(share, 1), "share");
+    expect_known_issue(share, {.right = testing::Eq(1), .at_worst = testing::Eq(0)});
 }
 
 class JammedGateways : public Story {

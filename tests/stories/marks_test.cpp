@@ -184,7 +184,6 @@ protected:
     }
 };
 
-// In about one future of 70, a slow flow returns in a lull (journal/bugs/slow-valve-readmitted-behind-weak-link.md).
 TEST_P(FarFlows, AreMarkedWithinTwoSecondsWhenARelayHardlyHears) {
     constexpr std::size_t futures = 20;
     const std::vector flows = behind_bad_relay({.drop = 0.88});
@@ -202,7 +201,7 @@ TEST_P(FarFlows, AreMarkedWithinTwoSecondsWhenARelayHardlyHears) {
     };
     const std::vector outcomes = sim::run_branches(futures, 1, outcome, [](std::size_t) {});
     EXPECT_THAT(outcomes, testing::Each(testing::AnyOf("marked", "returned")));
-    EXPECT_LE(std::ranges::count(outcomes, "returned"), GetParam() < 1000 ? 0 : 2);
+    EXPECT_EQ(std::ranges::count(outcomes, "returned"), 0);
 }
 
 TEST_P(FarFlows, LoseLittleWhenARelayDamagesFramesThatItHasAcknowledged) {

@@ -1,9 +1,9 @@
 // An observer's own stall, and news that is old or second-hand, are no facts about the plant.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "punctual/sim/plant_builder.hpp"
 #include "punctual/sim/simulation.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual {
 namespace {
@@ -322,7 +322,8 @@ TEST_F(Observers, LimitTheOnlyDeviceBehindADeadRepeaterIsBlamedInItsPlace) {
     simulation->run_until(TrueTime{75s});
     const FlowStatus& mark = stated.of.at(FlowId{2}).back();
     ASSERT_EQ(mark.cause, Cause::device_silent);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(mark.blame, builder.plant.directory.devices[repeater].address), "blame");
+    expect_known_issue(mark.blame, {.right = testing::Optional(builder.plant.directory.devices[repeater].address),
+                                    .at_worst = testing::Optional(builder.plant.directory.devices.back().address)});
 }
 
 TEST_F(Observers, TheRepeaterOfDevicesThatFailTogetherIsOnlyASuspect) {

@@ -9,8 +9,8 @@ namespace punctual {
 
 template <typename Result>
 struct KnownIssue {
-    testing::Matcher<const Result&> right;     ///< What the result would be without the bug.
-    testing::Matcher<const Result&> at_worst;  ///< The floor: the bug explains no result beyond it.
+    ::testing::Matcher<const Result&> right;     ///< What the result would be without the bug.
+    ::testing::Matcher<const Result&> at_worst;  ///< The floor: the bug explains no result beyond it.
 };
 
 /// The one way in which a test expects a failure. It fails the test if the bug has got worse, or no longer shows.
@@ -18,9 +18,9 @@ struct KnownIssue {
 template <typename Result>
 void expect_known_issue(const Result& seen, const KnownIssue<std::type_identity_t<Result>>& issue,
                         std::source_location caller = std::source_location::current()) {
-    const testing::ScopedTrace trace(caller.file_name(), static_cast<int>(caller.line()), "a known issue");
-    EXPECT_THAT(seen, testing::Not(issue.right)) << "It no longer shows. If it is fixed, assert the right result.";
-    EXPECT_THAT(seen, testing::AnyOf(issue.right, issue.at_worst)) << "This is worse than the known issue.";
+    const ::testing::ScopedTrace trace(caller.file_name(), static_cast<int>(caller.line()), "a known issue");
+    EXPECT_THAT(seen, ::testing::Not(issue.right)) << "It no longer shows. If it is fixed, assert the right result.";
+    EXPECT_THAT(seen, ::testing::AnyOf(issue.right, issue.at_worst)) << "This is worse than the known issue.";
 }
 
 }  // namespace punctual
