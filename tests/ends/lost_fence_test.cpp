@@ -1,5 +1,6 @@
 // Valves whose flash or whose file is not all that it should be.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "ends/rig.hpp"
 #include "punctual/mesh/frame/message_key.hpp"
@@ -11,10 +12,12 @@ namespace {
 struct BareCounter final : BootCounter {
     [[nodiscard]] std::uint64_t read() const override { return value; }
     void write(std::uint64_t written) override {
+        if (fails) throw std::runtime_error("worn out");
         EXPECT_GT(written, value);
         value = written;
     }
     std::uint64_t value = 100;
+    bool fails = false;
 };
 
 constexpr Serial of_term(Serial term, Serial count) { return term << term_shift | count; }
@@ -26,6 +29,14 @@ protected:
         commands.clear();
         relay(make_message(Kind::command, valve_flow, serial, numbered(serial), now + valve_flow.deadline,
                            MessageKey(keys_of(device_address).device, flow_name)));
+        run_for(1s);
+        return !commands.empty();
+    }
+    /// The same, through the gateway.
+    bool obeys(Serial serial, bool cut_off) {
+        commands.clear();
+        root->send_command(now, valve_flow.id, serial, numbered(serial), now + valve_flow.deadline,
+                           {.cut_off = cut_off});
         run_for(1s);
         return !commands.empty();
     }
@@ -60,13 +71,6 @@ TEST_F(LostFence, ACountThatLeavesNoRoomForATermKeepsEveryNewControllerOut) {
 }
 
 TEST_F(LostFence, AValveWithAnEmptyOrOldFlashFirstObeysOnlyAControllerThatHearsMostGateways) {
-    const auto obeys = [&](Serial serial, bool cut_off) {
-        commands.clear();
-        root->send_command(now, valve_flow.id, serial, numbered(serial), now + valve_flow.deadline,
-                           {.cut_off = cut_off});
-        run_for(1s);
-        return !commands.empty();
-    };
     open(valve_flow);
     restart();
     ASSERT_TRUE(obeys(of_term(1, 0), false));
@@ -79,6 +83,28 @@ TEST_F(LostFence, AValveWithAnEmptyOrOldFlashFirstObeysOnlyAControllerThatHearsM
         EXPECT_TRUE(obeys(of_term(2, ++count), false));
         EXPECT_TRUE(obeys(of_term(2, ++count), true));
     }
+}
+
+TEST_F(LostFence, KnownIssueATakeoverBehindAPartitionIsLostWithTheFlash) {
+    open(valve_flow);
+    restart();
+    ASSERT_TRUE(obeys(of_term(1, 0), false));
+    ASSERT_TRUE(obeys(of_term(2, 0), true));
+    device_flash = {};
+    restart();
+    const bool obeys_the_earlier = obeys(of_term(1, 1), false);
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(obeys_the_earlier), "obeys_the_earlier");
+}
+
+using FailedFlash = LostFence;
+
+TEST_F(FailedFlash, KnownIssueStopsASensorWhenItsSerialsEnterANewBlock) {
+    device_counter = &bare;
+    open(sensor_flow);
+    restart();
+    for (Serial sent = 1; sent < serial_block; ++sent) device->send(now, sensor_flow.id, numbered(sent));
+    bare.fails = true;
+    EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(device->send(now, sensor_flow.id, numbered(0))), "worn out");
 }
 
 using SwappedFlows = LostFence;

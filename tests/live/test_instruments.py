@@ -69,8 +69,12 @@ class Instruments(ServingTest):
         first = eventually(lambda: self.readings("PT.PV"))[0]
         self.edit(",bar,", ",=psi,")
         self.edit("Feed pump,,0 off", "Feed pump,2000,900 on")
-        self.assertIn("values float[bar] -> float[=psi]", self.punctual("apply", self.plant))
-        self.assertEqual(eventually(lambda: self.readings("PT.PV"))[0]["units"], "=psi")
+        said = self.punctual("apply", self.plant)
+        self.assertIn("values float[bar] -> float[=psi]", said)
+        self.assertEqual([line.split()[0] for line in said.splitlines() if "has the new file" in line], ["PT.PV"])
+        # Its readings are faults until `run` has given the device its file.
+        sound = eventually(lambda: [each for each in self.readings("PT.PV") if each["quality"] != "fault"])
+        self.assertEqual(sound[-1]["units"], "=psi")
         self.edit(",=psi,", "int32,,")
         self.assertIn("set its payload_bytes to 6", self.punctual("apply", self.plant, status=2))
         self.edit("int32,,", "high:bool,,")

@@ -106,6 +106,11 @@ public:
         if (!change.changed_channels().empty()) differences.push_back(change.changed_channels());
         if (!json_) {
             for (const std::string& line : differences) fmt::print("{}\n", line);
+            for (const Difference& difference : change.differences()) {
+                if (difference.changes_meaning)
+                    fmt::print("{} gives faults or refuses commands until its device has the new file.\n",
+                               difference.name);
+            }
             std::fflush(stdout);
         }
         const change::Outcome outcome = dry_run_ ? change::Outcome{} : change.apply(from_seconds(watch_s_));

@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 
 #include <map>
+#include <set>
+
+#include "punctual/core/flow_labels.hpp"
 
 #include "punctual/plant/plant.hpp"
 #include "punctual/values/payload_format.hpp"
@@ -89,6 +92,14 @@ std::vector<Difference> differences(const Directory& before, const Directory& af
     std::vector<Difference> found;
     compare(devices_before, devices_after, true, found);
     compare(flow_rows(before, devices_before), flow_rows(after, devices_after), false, found);
+    const FlowLabels old_labels(before);
+    const FlowLabels labels(after);
+    std::set<std::string> changed;
+    for (const auto& [name, loop, spec] : after.flows) {
+        if (labels.of(spec.id).meaning != old_labels.of(spec.id).meaning) changed.insert(name);
+    }
+    for (Difference& each : found)
+        each.changes_meaning = each.kind == Difference::Kind::changed && !each.is_device && changed.contains(each.name);
     return found;
 }
 
