@@ -73,7 +73,7 @@ void Valve::on_command(Instant now, Message command, Meaning meaning) {
         command.unvouched = true;
         contents = open(command, meaning);
     }
-    command.payload = contents.payload;
+    command.payload.assign(contents.payload.begin(), contents.payload.end());
     if (!contents.is_of(command.serial)) doubt_.on_noise();
     if (!contents.is_of(command.serial) || !doubt_.on_fit()) {
         context_.drops.on_drop(flow_.id, DropReason::bad_tag);

@@ -123,7 +123,7 @@ Message make_message(Kind kind, const FlowSpec& flow, Serial serial, const Paylo
                     .flow = flow.id,
                     .serial = serial,
                     .expires = expires,
-                    .payload = payload};
+                    .payload = {payload.begin(), payload.end()}};
     message.whole_serial = message.goes_down();
     message.long_lived = message.goes_down() && (message.is_spare() || life_of(kind, flow) > short_life);
     message.unvouched = unvouched;
