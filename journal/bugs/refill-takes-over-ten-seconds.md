@@ -1,0 +1,13 @@
+# A busy gateway's last ten minutes took over 10 s to refill
+
+**Found by** the storage tester, a model.
+
+**Showed.** 230 MB took 14 to 15 s, with syncs of 6 ms.
+
+**Cause.** Each page of 256 KiB had a sync of its own.
+
+**Fix.** Up to three recent pages share a sync.
+
+**Cost.** A live batch may wait behind a write of 768 KiB on the disk that is being filled. The time still grows with the volume.
+
+**Tests.** `Repair.RecentPagesShareTheirSyncs`.
