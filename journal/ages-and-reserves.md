@@ -13,7 +13,10 @@ Two ordinary faults deleted rows that were minutes old: [slow clocks that were s
 | Never stamp below the newest segment | Dropped. One segment that is dated a month ahead would spread to every disk, and stay |
 | A birth: the later of the date and the age clock | Chosen. With right clocks it is the date, so nothing changes |
 
-The age clock runs at between one and two times the monotonic clock's pace, towards the time of day. So a row stays for at least half of `--keep-days` of real time, whatever the clocks do.
+The age clock runs at up to twice the monotonic clock's pace, so a leap ahead used to halve every row's life. Slowing that clock was tried, and failed `ClocksAhead.LeaveAFullLogToThePresent`:
+births then lag, and new rows go before old ones. So it keeps its pace, and what it gains beyond 1% is added to the rows' lives.
+The cost is that rows outstay `--keep-days` by the time that their gateway was off, which takes a hundred times as long to make up.
+The swarm used to draw no short retention where two clocks step, and now does.
 A page of a repair carries its birth and the sender's age clock. A new disk can then take rows that look a month old by their dates.
 
 ## Room

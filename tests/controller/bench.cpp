@@ -8,7 +8,9 @@ namespace {
 wire::HistoryReply answer(const FakeGateway& gateway, const wire::HistoryRequest& request) {
     wire::HistoryReply reply{.request = request.request, .gap = gateway.gap, .sole_holders = gateway.sole_holders};
     for (const HistoryRow& row : gateway.rows) {
-        if (row.flow != request.flow || row.kind != request.kind || row.serial < request.from_serial) continue;
+        const bool goes_along = request.with_carried && (row.kind == RowKind::carried || row.kind == RowKind::arrival);
+        if (row.flow != request.flow || (row.kind != request.kind && !goes_along) || row.serial < request.from_serial)
+            continue;
         reply.more = reply.rows.size() == request.limit;
         if (!reply.more) reply.rows.push_back(row);
     }

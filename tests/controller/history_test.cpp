@@ -163,6 +163,32 @@ TEST_F(HistoryTest, ARemovedRowTurnsNoSensorIntoAValveNorBack) {
     }
 }
 
+TEST_F(HistoryTest, OfWhatThePlantNeverHadIsAMistake) {
+    EXPECT_THROW(ask({.flow = FlowId{999}}), std::invalid_argument);
+    EXPECT_THROW(ask({.flow = FlowId{number(pressure_device)}, .kind = RowKind::gateway}), std::invalid_argument);
+}
+
+TEST_F(HistoryTest, ACommandWhoseIssuerLeftNoRowHasTheGatewaysRow) {
+    const UtcTime at{1000h};
+    const auto row = [&](RowKind kind, Serial serial, Duration later = 0s) {
+        return HistoryRow{.flow = valve,
+                          .kind = kind,
+                          .serial = serial,
+                          .at = at + later,
+                          .text = kind == RowKind::carried ? "carried" : ""};
+    };
+    gateways[0].rows = {row(RowKind::carried, 0), row(RowKind::carried, 1), row(RowKind::carried, 2),
+                        row(RowKind::carried, 3)};
+    gateways[1].rows = {row(RowKind::command, 0, -1ms), row(RowKind::command, 1), row(RowKind::carried, 2, 1ms)};
+    gateways[2].rows = {row(RowKind::arrival, 2), row(RowKind::arrival, 4)};
+    const std::vector<HistoryRow> found = ask({.flow = valve, .kind = RowKind::command, .from = at}).rows;
+    ASSERT_EQ(found.size(), 3);
+    EXPECT_EQ(found[0], row(RowKind::command, 1));
+    EXPECT_EQ(std::tie(found[1].kind, found[1].text), std::tuple(RowKind::command, "carried"));
+    EXPECT_EQ(found[1].code, number(CommandOutcome::confirmed));
+    EXPECT_EQ(found[2].code, number(CommandOutcome::unknown));
+}
+
 TEST_F(HistoryTest, ALimitSaysWhetherThereIsMore) {
     EXPECT_TRUE(ask({.flow = pressure, .limit = rows - 1}).more);
     EXPECT_FALSE(ask({.flow = pressure, .limit = rows}).more);

@@ -180,5 +180,24 @@ TEST(History, WarnsEachQueryForTheRowsThatAControllerDropped) {
     EXPECT_EQ(loss(wire::RowKind::status, from), "");
 }
 
+TEST(History, HasTheLastCommandsOfAClientThatFallsSilent) {
+    Cluster cluster(2);
+    const auto command = [&](Serial serial) {
+        cluster.send(0, wire::Command{valve, serial, {1, 2, 3, 4, 5}, cluster[0].now() + 60ms, true});
+    };
+    command(1);
+    cluster.run_for(5s);
+    command(2);
+    cluster.client_stopped = true;
+    cluster.run_for(2s);
+    cluster.client_stopped = false;
+    wire::HistoryRequest request{1, valve, wire::RowKind::command, {}, cluster.utc(), 0, 10};
+    EXPECT_TRUE(cluster.ask(1, request).rows.empty()) << "a client of 0.3.0 would show it beside the issuer's row";
+    request.with_carried = true;
+    const std::vector<wire::HistoryRow> rows = cluster.ask(1, request).rows;
+    ASSERT_EQ(rows.size(), 1);
+    EXPECT_EQ(rows[0].serial, 2);
+}
+
 }  // namespace
 }  // namespace punctual::testing

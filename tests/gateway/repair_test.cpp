@@ -30,6 +30,17 @@ TEST(Repair, AnEmptyDiskIsRefilledWithoutDelayingLiveReadings) {
     EXPECT_LT(cluster.longest_delay(), 6ms);
 }
 
+TEST(Repair, RecentPagesShareTheirSyncs) {
+    Cluster cluster(3);
+    cluster.run_with_readings(2min, 3ms);
+    lose_disk(cluster, 0);
+    cluster[0].sync_time = 10ms;
+    cluster.start(0);
+    cluster.run_for(1s);
+    ASSERT_TRUE(cluster[0].counters().caught_up);
+    EXPECT_GT(cluster[0].counters().stored_bytes / cluster[0].disk.entries.size(), 500'000);
+}
+
 TEST(Repair, DisksLostOneAfterAnotherForGoodLeaveTwoCopies) {
     Cluster cluster(6);
     cluster.run_with_readings(5s, 10ms);

@@ -211,5 +211,15 @@ TEST_F(SlowNewMachines, HideNoLossIfTheyAreSetRightWhileAllAreOff) {
     reboot_with_clocks(cluster, 0s);
 }
 
+TEST(WrongClocks, ThatLeapAheadShortenNoRowsLife) {
+    Cluster cluster(3, {.retention = {.age = 5min}});
+    cluster.run_with_readings(15s, 3ms);
+    step_clocks(cluster, month);
+    cluster.run_for(4min);
+    EXPECT_TRUE(cluster.on_disk(0).contains(0));
+    cluster.run_for(1min);
+    EXPECT_FALSE(cluster.on_disk(0).contains(0));
+}
+
 }  // namespace
 }  // namespace punctual::testing

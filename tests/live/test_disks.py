@@ -46,6 +46,13 @@ class Disks(ServingTest):
         self.start("devices", state / "devices")
         eventually(lambda: self.readings("--access", state / "clients/operator"), patience_s=30)
 
+    def test_a_read_error_at_a_start_is_no_bad_input(self) -> None:
+        credential = self.provision() / "gateways/GW-1/credential.pem"
+        credential.unlink()
+        self.punctual("gateway", credential.parent, status=2)
+        credential.symlink_to("/proc/self/mem")  # Reading its start gives EIO.
+        self.assertIn("credential.pem: Input/output error", self.punctual("gateway", credential.parent, status=3))
+
     def test_rows_on_zeroed_pages_come_back_from_the_peers_unasked(self) -> None:
         (self.plant / "flows.csv").write_text(FLOWS.replace("up,200", "up,40"))
         run = self.run_plant()

@@ -142,9 +142,11 @@ class Readings(PythonTest):
 
         (self.plant / "flows.csv").write_text(FLOWS.replace("PT-3.PV,PT-3,up,200,500,0.9\n", ""))
         plant.subscribe("PT-3.PV")
+        stored = next(plant.readings(60)).serial
         self.punctual("apply", self.plant)
         self.assertTrue(any(isinstance(event, punctual.PlantChange) for event in plant.events(10)))
         self.assertEqual([flow.name for flow in plant.flows()], ["PT-1.PV", "PT-2.PV", "PV-1.OUT"])
+        self.assertIn(stored, [row.serial for row in plant.history("PT-3.PV")])
 
         self.finish(run, interrupt=True)
         self.assertRaises(punctual.IncompleteHistory, list, plant.history("PT-1.PV"))

@@ -8,6 +8,7 @@
 #include "punctual/cli/time_text.hpp"
 #include "punctual/client/controller_client.hpp"
 #include "punctual/client/flow_choice.hpp"
+#include "punctual/core/lineage.hpp"
 #include "punctual/plant/plant.hpp"
 #include "punctual/plant/words.hpp"
 
@@ -18,9 +19,9 @@ constexpr std::size_t rows_at_a_time = 100'000;
 // About 300 MB. Changes of status are put in order of time, so they are all held at once.
 constexpr std::size_t most_changes = 1'000'000;
 
-UtcTime time_option(const std::string& option, const std::optional<std::string>& text, UtcTime otherwise) {
+UtcTime time_option(const std::string& option, const std::optional<std::string>& text, UtcTime now, UtcTime otherwise) {
     if (!text) return otherwise;
-    if (const auto time = parse_time(*text, net::utc_now())) return *time;
+    if (const auto time = parse_time(*text, now)) return *time;
     throw BadInput(fmt::format(
         "{}: {} is neither a UTC time such as 2027-01-05T11:25, which may end in an offset such as +01:00, nor an age "
         "such as 90s, 10m, 2h or 3d",
@@ -46,7 +47,7 @@ std::string read_all(net::Loop& loop, ControlPort& plant, HistoryQuery query,
 class HistoryCommand final : public Command {
 public:
     void declare(Arguments& arguments) override {
-        plant_.declare(arguments, "NAME", "Flows, loops or devices. Default: every flow");
+        plant_.declare(arguments, "NAME", "Flows, loops or devices, removed ones too. Default: every flow");
         plant_.declare_access(arguments);
         arguments.add("--from", from_, "A UTC time such as 2027-01-05T11:25, or an age such as 10m").called("TIME");
         arguments.add("--to", to_, "Likewise; not included").called("TIME");
@@ -59,14 +60,13 @@ public:
     }
 
     ExitStatus run() override {
-        HistoryQuery query{.from = time_option("--from", from_, UtcTime::min()),
-                           .to = time_option("--to", to_, UtcTime::max()),
-                           .limit = rows_at_a_time};
+        HistoryQuery query = query_at(net::utc_now());
         if (query.from > query.to) throw BadInput("--from is later than --to");
         net::Loop loop;
         client::ControllerClient plant(loop, plant_.access(LivePlantOptions::Use::reading),
                                        {.role = ControllerRole::observer});
         plant.connect();
+        query = query_at(plant.history_date());
         const std::vector<FlowEntry> flows = chosen_in(plant.directory());
         const auto commanded =
             std::ranges::find(flows, RowKind::command, std::bind_front(&HistoryCommand::kind_of, this));
@@ -94,12 +94,19 @@ public:
     }
 
 private:
+    /// An age counts back from `now`.
+    [[nodiscard]] HistoryQuery query_at(UtcTime now) const {
+        return {.from = time_option("--from", from_, now, UtcTime::min()),
+                .to = time_option("--to", to_, now, UtcTime::max()),
+                .limit = rows_at_a_time};
+    }
+
     /// Those that have rows of the kind that was asked for: at least one.
     [[nodiscard]] std::vector<FlowEntry> chosen_in(const Directory& directory) const {
         if (kind_ == "gateways") return gateways_in(directory);
-        const client::FlowChoice choice(directory, plant_.words());
+        const client::FlowChoice choice(directory, plant_.words(), client::FlowChoice::Removed::too);
         std::vector<FlowEntry> flows;
-        std::ranges::copy_if(directory.flows, std::back_inserter(flows), [&](const FlowEntry& flow) {
+        std::ranges::copy_if(with_removed(directory).flows, std::back_inserter(flows), [&](const FlowEntry& flow) {
             const bool sensor = flow.spec.direction == Direction::up;
             return choice.has(flow) && (!kind_ || kind_ == "status" || (kind_ == "readings") == sensor);
         });

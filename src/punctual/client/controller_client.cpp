@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "punctual/client/flow_choice.hpp"
 #include "punctual/client/gateway_dialer.hpp"
 #include "punctual/host/entropy.hpp"
 #include "punctual/host/ignored_drops.hpp"
@@ -131,14 +132,9 @@ void ControllerClient::finish(Duration patience) {
 
 bool ControllerClient::history_kept() const { return parts_->controller.history_kept(); }
 
-FlowSpec ControllerClient::spec(std::string_view name) const {
-    const auto& flows = directory().flows;
-    if (const auto exact = std::ranges::find(flows, name, &FlowEntry::name); exact != flows.end()) return exact->spec;
-    NameIndex names;
-    for (const FlowEntry& entry : flows) names.add(entry.name);
-    if (const auto found = names.find(name)) return flows[*found].spec;
-    throw BadInput(fmt::format("the plant has no flow {}{}", shown(name), advice(name, names.names())));
-}
+FlowSpec ControllerClient::spec(std::string_view name) const { return flow_named(directory(), name).spec; }
+
+UtcTime ControllerClient::history_date() { return parts_->controller.history_date(); }
 
 std::string ControllerClient::obstacle(const FlowSpec& wanted) const { return parts_->controller.obstacle(wanted); }
 

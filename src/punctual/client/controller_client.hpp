@@ -52,6 +52,8 @@ public:
     /// These two throw BadInput for a name that the plant lacks.
     [[nodiscard]] FlowSpec spec(std::string_view name) const;
     [[nodiscard]] FlowId flow(std::string_view name) const { return spec(name).id; }
+    /// The gateways' time of day, by which history is dated. It is this machine's until one has given it.
+    [[nodiscard]] UtcTime history_date();
     /// Sends a command that is issued now.
     CommandId send(FlowId flow, const Payload& payload) { return send(flow, payload, now()); }
     /// Why `propose` would leave this flow's <D, q> as it is. Empty if it would not.

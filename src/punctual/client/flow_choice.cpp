@@ -2,12 +2,37 @@
 
 #include <fmt/format.h>
 
+#include "punctual/core/lineage.hpp"
 #include "punctual/plant/plant.hpp"
 #include "punctual/plant/words.hpp"
 
 namespace punctual::client {
 
-FlowChoice::FlowChoice(const Directory& directory, const std::vector<std::string>& names) {
+const FlowEntry& flow_named(const Directory& directory, std::string_view name) {
+    const auto& flows = directory.flows;
+    if (const auto exact = std::ranges::find(flows, name, &FlowEntry::name); exact != flows.end()) return *exact;
+    NameIndex names;
+    for (const FlowEntry& entry : flows) names.add(entry.name);
+    if (const auto found = names.find(name)) return flows[*found];
+    throw BadInput(fmt::format("the plant has no flow {}{}", shown(name), advice(name, names.names())));
+}
+
+FlowChoice::FlowChoice(const Directory& directory, const std::vector<std::string>& names, Removed removed) {
+    std::vector<std::string> unknown = take(directory, names);
+    if (removed == Removed::too) unknown = take(with_removed(directory), unknown);
+    if (unknown.empty()) return;
+    std::vector<std::string_view> known;
+    for (const FlowEntry& flow : directory.flows) known.emplace_back(flow.name);
+    std::set<std::string_view> loops{""};
+    for (const FlowEntry& flow : directory.flows) {
+        if (loops.insert(flow.loop).second) known.emplace_back(flow.loop);
+    }
+    throw BadInput(
+        fmt::format("the plant has no flow, loop or device {}{}", shown(unknown[0]), advice(unknown[0], known)));
+}
+
+std::vector<std::string> FlowChoice::take(const Directory& directory, const std::vector<std::string>& names) {
+    std::vector<std::string> unknown;
     NameIndex flows;
     NameIndex loops;
     NameIndex devices;
@@ -24,11 +49,10 @@ FlowChoice::FlowChoice(const Directory& directory, const std::vector<std::string
         } else if (const auto device = devices.find(name)) {
             devices_.insert(directory.devices[*device].address);
         } else {
-            std::vector<std::string_view> known(flows.names().begin(), flows.names().end());
-            known.insert(known.end(), loops.names().begin(), loops.names().end());
-            throw BadInput(fmt::format("the plant has no flow, loop or device {}{}", shown(name), advice(name, known)));
+            unknown.push_back(name);
         }
     }
+    return unknown;
 }
 
 bool FlowChoice::has(const FlowEntry& flow) const {

@@ -81,6 +81,7 @@ public:
     virtual CommandId send(FlowId flow, const Payload& payload, Instant issued) = 0;
 
     /// Calls `done` once, within a few seconds for each page of rows, whichever gateways answer.
+    /// The flow may be one that has been removed.
     virtual void history(const HistoryQuery& query, std::function<void(History)> done) = 0;
     /// Offers the gateways a changed plant, with a higher version. `on_directory` tells when it is in force.
     virtual void propose(const Directory& directory) = 0;

@@ -138,7 +138,23 @@ CommandId Controller::send(FlowId flow, const Payload& payload, Instant issued) 
     return id;
 }
 
+UtcTime Controller::history_date() { return logic_->around.time_of_day(now()); }
+
 void Controller::history(const HistoryQuery& query, std::function<void(History)> done) {
+    const Past& past = directory().past;
+    if (query.kind == RowKind::gateway) {
+        const Address address{number(query.flow)};
+        const auto is_it = [&](const DeviceEntry& node) {
+            return node.address == address && node.role == Role::gateway;
+        };
+        if (std::ranges::none_of(directory().devices, is_it) &&
+            std::ranges::count(past.departures, address, &Departure::address) == 0)
+            throw std::invalid_argument(
+                fmt::format("the plant has never had a gateway at address {}", number(address)));
+    } else if (logic_->flows.find(query.flow) == nullptr && logic_->flows.find_removed(query.flow) == nullptr &&
+               std::ranges::count(past.flows, query.flow, &RemovedFlow::id) == 0) {
+        throw std::invalid_argument(fmt::format("the plant has never had a flow number {}", number(query.flow)));
+    }
     logic_->history.start(now(), query, std::move(done));
 }
 

@@ -75,6 +75,8 @@ public:
     [[nodiscard]] ListsHeard lists_heard() const;
     /// Why the gateways turn this controller away. Empty while any serves it, and if none has done so lately.
     [[nodiscard]] std::string refusal() const;
+    /// The date that a row would get now.
+    [[nodiscard]] UtcTime history_date();
     /// Why certificates keep the driver from linking to any gateway; empty if they don't. It goes into the reasons.
     void set_handshake_refusal(std::string why);
     /// Why `propose` would leave this flow's <D, q> as it is. Empty if it would not.

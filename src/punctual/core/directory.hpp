@@ -157,6 +157,16 @@ struct UnlabelledPast {
     static auto fields(auto& self) { return std::tie(self.flow, self.last_revision, self.range); }
 };
 
+/// What history needs of a removed flow's last row. A `RemovedFlow` has no loop, and its name may be in lower case.
+struct LastRow {
+    FlowId flow{};
+    std::string name;
+    std::string loop;
+
+    bool operator==(const LastRow&) const = default;
+    static auto fields(auto& self) { return std::tie(self.flow, self.name, self.loop); }
+};
+
 /// The lists of devices and flows: all that gateways and controllers know of a plant.
 /// Addresses and flow numbers are small, but may have gaps and need not follow the order of the lists.
 struct Directory {
@@ -169,6 +179,7 @@ struct Directory {
     ChannelList band;
     Instruments instruments;
     std::vector<UnlabelledPast> unlabelled;  ///< By flow. Of those whose values, units or limits have changed.
+    std::vector<LastRow> last_rows;          ///< By flow. Releases up to 0.3.0 kept none.
 
     bool operator==(const Directory&) const = default;
 };

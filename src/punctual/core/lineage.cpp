@@ -151,6 +151,28 @@ const FlowEntry* moved_flow(const Directory& next, const Directory& before) {
     return moved != next.flows.end() ? &*moved : nullptr;
 }
 
+void inherit_last_rows(Directory& next, const Directory& before) {
+    Names listed;
+    for (const FlowEntry& flow : next.flows) listed.emplace(number(flow.spec.id), flow.name);
+    for (const auto& [name, loop, spec] : before.flows) {
+        if (!listed.contains(number(spec.id))) next.last_rows.push_back({spec.id, name, loop});
+    }
+    next.last_rows.insert(next.last_rows.end(), before.last_rows.begin(), before.last_rows.end());
+    keep_removed(next.last_rows, listed, &LastRow::flow);
+}
+
+Directory with_removed(Directory directory) {
+    for (const RemovedFlow& flow : directory.past.flows) {
+        const auto [device, direction] = flow.owner.value_or(FlowOwner{broadcast});
+        FlowEntry& entry = directory.flows.emplace_back(FlowEntry{flow.name, "", {flow.id, device, direction}});
+        const auto last = std::ranges::lower_bound(directory.last_rows, flow.id, {}, &LastRow::flow);
+        if (last != directory.last_rows.end() && last->flow == flow.id) entry = {last->name, last->loop, entry.spec};
+    }
+    for (const RemovedDevice& device : directory.past.devices)
+        directory.devices.push_back({device.name, device.address});
+    return directory;
+}
+
 void inherit(Directory& next, const Directory& before) {
     Past past = std::exchange(next.past, {});
     const Names devices = device_names(next);
@@ -182,6 +204,7 @@ void inherit(Directory& next, const Directory& before) {
     if (!past.named_from) past.named_from = before.past.named_from;
     add_departures(past.departures, before.past.departures);
     next.past = std::move(past);
+    inherit_last_rows(next, before);
     next.instruments.add_revisions(before.instruments.revisions);
     next.unlabelled.insert(next.unlabelled.begin(), before.unlabelled.begin(), before.unlabelled.end());
     keep_removed(next.unlabelled, {}, &UnlabelledPast::flow);

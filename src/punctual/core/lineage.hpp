@@ -21,6 +21,12 @@ const FlowEntry* moved_flow(const Directory& next, const Directory& before);
 
 /// Adds to `next`'s past all that only `before` lists or remembers. The two must not clash.
 void inherit(Directory& next, const Directory& before);
+/// The part of that which keeps `last_rows`.
+void inherit_last_rows(Directory& next, const Directory& before);
+
+/// Lists the removed flows and devices again, for finding their history by name. Such a flow's spec has only its
+/// number, device and direction.
+Directory with_removed(Directory directory);
 /// Makes `all` the newer of the two, with the past of both. If they clash it returns that, and changes nothing.
 std::string merge(Directory& all, Directory other);
 /// Counts each gateway that only `before` lists as having left, beside those that it knew to have.

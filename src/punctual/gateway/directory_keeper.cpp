@@ -37,7 +37,7 @@ wire::DirectoryStamp stamp_of(const Directory& directory) {
     const Directory lists = lists_of(directory);
     Buffer bytes = encoded(lists);
     // Stores hold stamps, so lists keep the checksum that they had in earlier releases.
-    bytes.resize(bytes.size() - encoded(lists.unlabelled).size());
+    bytes.resize(bytes.size() - encoded(lists.unlabelled).size() - encoded(lists.last_rows).size());
     if (lists.membership == Membership{} && lists.band == ChannelList{})
         bytes.resize(bytes.size() - encoded(lists.membership).size() - encoded(lists.band).size());
     return {directory.version, checksum(bytes)};

@@ -14,6 +14,9 @@ constexpr const char* ahead_note = "horizon-ahead";
 constexpr const char* age_note = "age";
 // Clocks that differ by less are merely out of step.
 constexpr Duration clock_slack = 1min;
+// Rows age a little faster than time passes, to make up for the time that the gateway was off. A clock that leaps
+// ahead looks the same, and so shortens their lives by as much.
+constexpr double most_pace = 1.01;
 // The list of what went early is in every offer. A longer one is given up, and only its time is kept.
 constexpr std::size_t most_runs = 1024;
 
@@ -53,6 +56,8 @@ void Expiry::tick(Instant now, UtcTime utc, std::optional<Duration> error, const
         const UtcTime oldest = index.first_born() != nullptr ? index.first_born()->birth() : before;
         const Duration passed = now - ticked_at_.value_or(now);
         kept_.age_clock = std::clamp(earliest, before + passed, std::max(before + 2 * passed, oldest));
+        Duration& gain = kept_.gain.time;
+        gain = std::clamp(gain + (*kept_.age_clock - before) - scaled(passed, most_pace), 0us, retention_.age);
         aged_before_ = std::min(earliest, *kept_.age_clock) - retention_.age;
     }
     const bool came_by_itself = ticked_at_ && utc - utc_ < clock_slack;
@@ -97,7 +102,8 @@ UtcTime Expiry::birth_of(UtcTime date, const wire::Page& page) const {
 
 bool Expiry::would_go_first(UtcTime date, UtcTime birth, const SegmentIndex& index) const {
     const Segment* oldest = index.first_born();
-    return is_past(kept_.trimmed, date) && (oldest == nullptr || birth < std::max(date, oldest->birth()) + clock_slack);
+    return is_past(kept_.trimmed, date) &&
+           (oldest == nullptr || is_ahead(date) || birth < oldest->birth() + clock_slack);
 }
 
 const Segment* Expiry::due(const SegmentIndex& index, std::uint64_t bytes, bool short_of_room) const {

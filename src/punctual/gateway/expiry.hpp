@@ -7,6 +7,15 @@
 
 namespace punctual {
 
+/// What the age clock has gained on the time that is known to have passed. Rows don't age by that.
+struct AgeClockGain {
+    Duration time{};
+    static auto fields(auto& self) { return std::tie(self.time); }
+};
+
+template <>
+inline constexpr bool absent_from_old_files<AgeClockGain> = true;
+
 /// Which segment of a log goes next, and what has gone. The time of day may be wrong, now or when a row was written,
 /// and neither must wipe the disk or make the present count as trimmed.
 ///
@@ -28,7 +37,7 @@ public:
     /// When a batch of that date, which came in that page, was born by this disk's age clock.
     [[nodiscard]] UtcTime birth_of(UtcTime date, const wire::Page& page) const;
     [[nodiscard]] bool has_expired(UtcTime date, UtcTime birth) const {
-        return is_too_old(date) && birth + retention_.age < kept_.age_clock;
+        return is_too_old(date) && birth + retention_.age + kept_.gain.time < kept_.age_clock;
     }
     /// Whether a full log would trim such a batch before any that it has.
     [[nodiscard]] bool would_go_first(UtcTime date, UtcTime birth, const SegmentIndex& index) const;
@@ -58,7 +67,10 @@ private:
         std::optional<UtcTime> age_clock;
         wire::Trimmed trimmed;
         LogPosition untrimmed_from = 0;
-        static auto fields(auto& self) { return std::tie(self.age_clock, self.trimmed, self.untrimmed_from); }
+        AgeClockGain gain;
+        static auto fields(auto& self) {
+            return std::tie(self.age_clock, self.trimmed, self.untrimmed_from, self.gain);
+        }
     };
 
     [[nodiscard]] bool is_too_old(UtcTime date) const { return date < aged_before_; }

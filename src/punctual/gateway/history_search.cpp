@@ -9,7 +9,19 @@ constexpr std::size_t max_requests = 64;
 constexpr std::size_t max_page_bytes = std::size_t{2} << 20;
 
 auto subject(const wire::HistoryRequest& request) {
-    return std::tie(request.flow, request.kind, request.from, request.to);
+    return std::tie(request.flow, request.kind, request.from, request.to, request.with_carried);
+}
+
+/// The three rows of one command have different times, and the client needs all to tell which stands for it.
+Duration margin(const wire::HistoryRequest& request) { return request.with_carried ? 5s : 0s; }
+
+bool is_wanted(const wire::HistoryRequest& request, wire::RowKind kind) {
+    return kind == request.kind ||
+           (request.with_carried && (kind == wire::RowKind::carried || kind == wire::RowKind::arrival));
+}
+
+wire::TimeSpan searched(const wire::HistoryRequest& request) {
+    return {request.from - margin(request), request.to + margin(request) - 1us};
 }
 
 }  // namespace
@@ -33,7 +45,7 @@ void HistorySearch::start() {
     // What repair brings while the disk is being read may be missed, so a gap that closes meanwhile still counts.
     reply_ = {request.request};
     stores_.qualify(span(), request.kind, reply_);
-    unread_ = log_.overlapping(span());
+    unread_ = log_.overlapping(searched(request));
     std::reverse(unread_.begin(), unread_.end());
     listed_to_ = log_.end();
     read_next();
@@ -70,7 +82,7 @@ void HistorySearch::on_short_read(const BatchLog::Extent& extent) {
     survey_.erase(extent.from);
     stores_.qualify(span(), requests_.front().kind, reply_);
     if (listed_to_ == log_.end()) return;
-    for (const BatchLog::Extent& later : log_.overlapping(span())) {
+    for (const BatchLog::Extent& later : log_.overlapping(searched(requests_.front()))) {
         if (later.to > listed_to_) unread_.push_back(later);
     }
     listed_to_ = log_.end();
@@ -83,9 +95,11 @@ void HistorySearch::take(const BatchLog::Extent& extent, const std::vector<wire:
     for (const wire::Batch& batch : batches) {
         for_each_row(batch, [&](const BatchRow& row) {
             const UtcTime at = row.at(batch);
-            if (row.flow != request.flow || at + row.uncertainty < request.from || at >= request.to) return;
-            if (row.kind == wire::RowKind::dropped && row.code == number(request.kind)) tells_of_loss = true;
-            if (row.kind != request.kind) return;
+            if (row.flow != request.flow) return;
+            const wire::TimeSpan times{at, at + row.uncertainty};
+            if (row.kind == wire::RowKind::dropped && row.code == number(request.kind) && times.overlaps(span()))
+                tells_of_loss = true;
+            if (!is_wanted(request, row.kind) || !times.overlaps(searched(request))) return;
             const auto [lowest, highest] = range.value_or(std::pair{row.serial, row.serial});
             range = {std::min(lowest, row.serial), std::max(highest, row.serial)};
             if (row.serial < request.from_serial) return;

@@ -68,7 +68,7 @@ void Replicator::seal(Instant now) {
     last_sealed_ = now;
 }
 
-void Replicator::add(Instant now, const std::vector<wire::HistoryRow>& rows, const Writer& writer) {
+void Replicator::add(Instant now, const std::vector<wire::HistoryRow>& rows, const std::optional<Writer>& writer) {
     if (rows.empty()) return on_safe_(now, {}, writer);
     wire::TimeSpan times{UtcTime::max(), UtcTime::min()};
     for (const wire::HistoryRow& row : rows) times = times.joined({row.at, row.at + row.uncertainty});

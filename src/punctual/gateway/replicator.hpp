@@ -28,7 +28,7 @@ public:
 
     /// The arrival is of no use after `expires`, and waits for others only while that is far off.
     void add(Instant now, const Arrival& arrival, Instant expires);
-    void add(Instant now, const std::vector<wire::HistoryRow>& rows, const Writer& writer);
+    void add(Instant now, const std::vector<wire::HistoryRow>& rows, const std::optional<Writer>& writer);
     void on_synced(Instant now, const BatchId& batch, Address disk);
 
     void on_wakeup(Instant now);

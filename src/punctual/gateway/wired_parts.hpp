@@ -6,6 +6,7 @@
 #include "punctual/core/fading_rate.hpp"
 #include "punctual/gateway/administrators.hpp"
 #include "punctual/gateway/boot_keeper.hpp"
+#include "punctual/gateway/carried_commands.hpp"
 #include "punctual/gateway/checkpoint_keeper.hpp"
 #include "punctual/gateway/clients.hpp"
 #include "punctual/gateway/directory_keeper.hpp"
@@ -54,7 +55,7 @@ struct WiredSide::Parts {
     /// Returns false if the client has no right to ask this.
     bool on_client_message(Instant now, Clients::Client& client, const wire::ToGateway& message);
     void on_hello(Instant now, Clients::Client& client, const wire::Hello& hello);
-    void on_command(Instant now, const wire::Command& command);
+    void on_command(Instant now, const Clients::Client& client, const wire::Command& command);
     void send_pulse(Instant now, const Clients::Client& client, const std::string& not_ready);
 
     GatewayConfig config;
@@ -74,6 +75,7 @@ struct WiredSide::Parts {
     Replicator replicator;
     Repair repair;
     Clients clients;
+    CarriedCommands carried;
     CheckpointKeeper checkpoints;
     ReadQuorum quorum;
     ListsExchange lists;

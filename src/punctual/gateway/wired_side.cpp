@@ -94,6 +94,7 @@ void WiredSide::Parts::tick(Instant now) {
     if (now >= share_at) share_blocks(now);
 
     for (const LinkId link : clients.take_expired(now)) ports.wire.close(link);
+    if (const auto rows = carried.take_orphans(now, clients); !rows.empty()) replicator.add(now, rows, std::nullopt);
     revocations.tick(now);
     const std::string not_ready = obstacle(now);
     for (const Clients::Client& client : clients.all()) {

@@ -87,6 +87,7 @@ Numbering renumber(const Directory& loaded, const Numbering& previous, Mistakes 
     next.directory.version =
         previous.directory.version + (same_lists(previous.directory, next.directory) ? 0 : std::max(steps, 1U));
     inherit_departures(next.directory, previous.directory);
+    inherit_last_rows(next.directory, previous.directory);
     write_past(next);
     if (const std::string flaw = flaw_in(next.directory); !flaw.empty()) throw BadInput("flows.csv: " + flaw);
     return next;

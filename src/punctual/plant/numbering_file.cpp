@@ -42,6 +42,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Instrument, flow, variables, description, wat
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FormatRevision, flow, since, payload_bytes, variables)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Instruments, listed, revisions)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UnlabelledPast, flow, last_revision, range)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LastRow, flow, name, loop)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChannelList, channels, changes, earlier)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HardwareCount, count, listed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FlowOwner, device, direction)
@@ -49,7 +50,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Numbering, directory, addresses, flows, loops
 
 namespace {
 
-/// 3 has no `membership`, `band` or `instruments`, and 4 no `unlabelled`.
+/// 3 has no `membership`, `band` or `instruments`, and 4 no `unlabelled` or `last_rows`.
 constexpr int format_version = 5;
 
 void upgrade_from_2(nlohmann::json& json) {
@@ -95,6 +96,7 @@ std::string to_text(const Numbering& numbering) {
     if (numbering.directory.instruments != Instruments{}) json["instruments"] = numbering.directory.instruments;
     if (const ChannelList& band = numbering.directory.band; band.changes > 0) json["band"] = band;
     if (!numbering.directory.unlabelled.empty()) json["unlabelled"] = numbering.directory.unlabelled;
+    if (!numbering.directory.last_rows.empty()) json["last_rows"] = numbering.directory.last_rows;
     try {
         return json.dump();
     } catch (const nlohmann::json::type_error&) {
@@ -128,6 +130,7 @@ Numbering parse_numbering(std::string_view text, const std::string& source) {
         }
         if (json.contains("instruments")) json["instruments"].get_to(numbering.directory.instruments);
         if (json.contains("unlabelled")) json["unlabelled"].get_to(numbering.directory.unlabelled);
+        if (json.contains("last_rows")) json["last_rows"].get_to(numbering.directory.last_rows);
         if (json.contains("band")) json["band"].get_to(numbering.directory.band);
     } catch (const nlohmann::json::exception& error) {
         throw BadInput(fmt::format("{}: the plant's numbering is damaged: {}", source, error.what()));

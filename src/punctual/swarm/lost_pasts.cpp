@@ -36,21 +36,11 @@ void draw_folder_faults(Dice& dice, Trial& trial) {
     }
 }
 
-/// Retention withstands one wrong clock.
-bool steps_two_clocks(const Trial& trial) {
-    std::set<std::size_t> gateways;
-    for (const Event& event : trial.scenario.events) {
-        if (const auto* step = std::get_if<event::ClockStep>(&event.what))
-            gateways.insert(step->devices.begin(), step->devices.end());
-    }
-    return gateways.size() > 1;
-}
-
 }  // namespace
 
 void draw_lost_pasts(Dice& dice, Trial& trial) {
     if (dice.chance(0.2)) draw_folder_faults(dice, trial);
-    if (dice.chance(0.1) && !steps_two_clocks(trial)) trial.options.gateway.retention.age = dice.between(10s, 100s);
+    if (dice.chance(0.1)) trial.options.gateway.retention.age = dice.between(10s, 100s);
 }
 
 void stop_gateway(Trial& trial, std::size_t gateway, Duration at, Duration lasts, bool cleanly) {

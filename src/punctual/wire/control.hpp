@@ -228,8 +228,10 @@ struct Custody {
 };
 
 /// A `gateway` row is a change in a gateway's state, and has the gateway's address for its flow.
+/// No application is given the last two kinds. A `dropped` row says that a controller gave up rows of the kind `code`
+/// from its span of time. A `carried` row is a gateway's word for a command whose issuer may have left no row.
 /// A gateway stores and serves the rows of a later release's kinds like any others.
-enum class RowKind : std::uint8_t { arrival, status, command, gateway, dropped };
+enum class RowKind : std::uint8_t { arrival, status, command, gateway, dropped, carried };
 
 /// One line of a flow's history. Flow, kind and serial name it, and it never changes.
 struct HistoryRow {
@@ -274,8 +276,11 @@ struct HistoryRequest {
     UtcTime to;
     Serial from_serial = 0;
     std::uint32_t limit = 0;
+    /// For commands: also give the `carried` rows and the receipts, and all three from just outside the span too.
+    bool with_carried = false;
     static auto fields(auto& self) {
-        return std::tie(self.request, self.flow, self.kind, self.from, self.to, self.from_serial, self.limit);
+        return std::tie(self.request, self.flow, self.kind, self.from, self.to, self.from_serial, self.limit,
+                        self.with_carried);
     }
 };
 

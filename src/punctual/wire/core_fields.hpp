@@ -176,12 +176,14 @@ template <>
 inline constexpr bool absent_from_old_files<Instruments> = true;
 template <>
 inline constexpr bool absent_from_old_files<std::vector<UnlabelledPast>> = true;
+template <>
+inline constexpr bool absent_from_old_files<std::vector<LastRow>> = true;
 
 template <>
 struct Fields<Directory> {
     static auto of(auto& self) {
-        auto& [version, devices, flows, ranges, past, membership, band, instruments, unlabelled] = self;
-        return std::tie(version, devices, flows, ranges, past, membership, band, instruments, unlabelled);
+        auto& [version, devices, flows, ranges, past, membership, band, instruments, unlabelled, last_rows] = self;
+        return std::tie(version, devices, flows, ranges, past, membership, band, instruments, unlabelled, last_rows);
     }
 };
 

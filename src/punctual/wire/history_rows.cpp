@@ -9,7 +9,8 @@ namespace {
 constexpr Duration most_disagreement = 1s;
 
 bool is_copy(const HistoryRow& first, const HistoryRow& second) {
-    if (first.kind != RowKind::arrival) return HistoryRow::fields(first) == HistoryRow::fields(second);
+    if (first.kind != RowKind::arrival || second.kind != RowKind::arrival)
+        return HistoryRow::fields(first) == HistoryRow::fields(second);
     const auto long_before = [](const HistoryRow& earlier, const HistoryRow& later) {
         return earlier.at + earlier.uncertainty + most_disagreement < later.at;
     };

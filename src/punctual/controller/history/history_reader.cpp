@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "punctual/controller/status.hpp"
 #include "punctual/core/membership.hpp"
 #include "punctual/wire/history_rows.hpp"
 
@@ -32,6 +33,20 @@ bool is_valve(const Directory& directory, FlowId flow) {
         return entry.id == flow && entry.owner && entry.owner->direction == Direction::down;
     };
     return std::ranges::any_of(directory.flows, listed) || std::ranges::any_of(directory.past.flows, removed);
+}
+
+/// Of the rows with one serial, the commands that were asked for. A gateway's row stands in for the issuer's.
+std::vector<HistoryRow> commands_among(std::vector<HistoryRow> rows, const HistoryQuery& query) {
+    const auto has = [&](RowKind kind) { return std::ranges::count(rows, kind, &HistoryRow::kind) > 0; };
+    const auto carried = std::ranges::find(rows, RowKind::carried, &HistoryRow::kind);
+    if (carried != rows.end() && !has(RowKind::command)) {
+        carried->kind = RowKind::command;
+        carried->code = number(has(RowKind::arrival) ? CommandOutcome::confirmed : CommandOutcome::unknown);
+    }
+    std::erase_if(rows, [&](const HistoryRow& row) {
+        return row.kind != RowKind::command || row.at + row.uncertainty < query.from || row.at >= query.to;
+    });
+    return rows;
 }
 
 }  // namespace
@@ -132,7 +147,8 @@ void HistoryReader::ask(Instant now, Job job) {
                    within_wire_range(query.from),
                    within_wire_range(query.to),
                    query.from_serial,
-                   static_cast<std::uint32_t>(wanted)};
+                   static_cast<std::uint32_t>(wanted),
+                   query.kind == RowKind::command};
     job.asked.clear();
     job.asked_at = now;
     job.replies.clear();
@@ -166,6 +182,8 @@ void HistoryReader::end_page(Instant now, Job job) {
     }
     for (auto& [serial, alike] : merged) {
         if (whole_until && serial > *whole_until) break;
+        if (job.request.with_carried) alike = commands_among(std::move(alike), job.query);
+        if (alike.empty()) continue;
         answer.more = answer.rows.size() >= job.query.limit;
         if (answer.more) break;
         for (HistoryRow& row : alike) {
