@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/bench.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::controller_test {
 namespace {
@@ -287,6 +288,18 @@ TEST(Notes, OfALongOutageKeepItsChangesAndSayWhichCommandsAreMissing) {
     EXPECT_EQ(traces[0].code, number(RowKind::command));
     EXPECT_LE(abs(traces[0].at - first), beat_period);
     EXPECT_GE(traces[0].uncertainty, 8ms);
+}
+
+TEST(Notes, KnownIssueLackTheLastChangeOfStatusOfAControllerThatIsKilled) {
+    Bench bench;
+    Seat& seat = bench.add({valve});
+    bench.admit(seat, valve);
+    bench.run_for(500ms);
+    const std::size_t before = stored(bench, RowKind::status).size();
+    seat.controller.close(valve);
+    seat.running = false;
+    bench.run_for(5s);
+    expect_known_issue(stored(bench, RowKind::status).size() - before, {.right = 1, .at_worst = 0});
 }
 
 TEST(Notes, GoToAnotherGatewayAsSoonAsTheirsFallsSilent) {

@@ -166,9 +166,10 @@ TEST(Retention, DisksThatRunOutOfRoomHaveTheirRowsCopiedToOthersFirst) {
 
 TEST(Retention, WhatOnlyARemovedGatewayDroppedLeavesNoWarning) {
     Cluster cluster(3);
-    cluster.run_with_readings(15s, 3ms);
-    crowd_disks(cluster, {2});
-    cluster.run_for(3s);
+    cluster.run_with_readings(1s, 10ms);
+    Buffer offer;
+    cluster.send_bytes(2, 0, encode_message<wire::ToPeer>(offer, wire::Offer{.trimmed = {.for_good = cluster.utc()}}));
+    cluster.run_for(1ms);
     cluster.remove(2);
     for (const std::size_t gateway : {0, 1})
         cluster.act(gateway, [&](WiredSide& logic, Instant now) { logic.follow(now, cluster.directory); });

@@ -594,11 +594,13 @@ TEST(Stores, AStartThatCanReadNoneOfItsNewestRowsKeepsThemUntilItCan) {
     cluster.run_with_readings(2s, 10ms);
     for (const std::size_t gateway : {0, 1}) cluster.stop(gateway);
     cluster[1].disk = {};
-    auto entries = std::exchange(cluster[0].disk.entries, {});
-    cluster.start(0);
-    cluster[0].disk.entries.merge(entries);
-    cluster.start(1);
-    cluster[0].read_time = 1s;
+    const auto flip_bits = [&] {
+        for (auto& [position, entry] : cluster[0].disk.entries) entry.at(8) ^= 1;
+    };
+    flip_bits();
+    for (const std::size_t gateway : {0, 1}) cluster.start(gateway);
+    cluster.run_for(2s);
+    flip_bits();
     cluster.run_for(15s);
     EXPECT_EQ(cluster.under_replicated(), 0);
 }

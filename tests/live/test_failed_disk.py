@@ -39,6 +39,14 @@ class FailedDisk(ServingTest):
             return re.search(rf"^punctual_gateway_{name}\S* 1$", page.read().decode(), re.MULTILINE) is not None
         return False
 
+    def test_it_serves_on_while_its_folder_cannot_be_looked_at(self) -> None:
+        mark = self.folder / "folder.mark"
+        eventually(lambda: self.has_metric("caught_up") and mark.exists())
+        (self.folder / "loop").symlink_to(mark.name)
+        (self.folder / "loop").replace(mark)
+        eventually(lambda: not mark.is_symlink() or self.gateway.poll())
+        self.assertIsNone(self.gateway.poll())
+
     def test_a_restart_is_refused_while_the_store_takes_no_writes(self) -> None:
         self.fail_writes_beyond(1000)
         self.await_words("disk has failed")

@@ -36,8 +36,8 @@ class History(ServingTest):
         run = self.run_plant()
         stores = {self.scratch / name: self.state / "gateways" / name / "disk/store.sqlite" for name in GATEWAYS}
         for backup, store in stores.items():
-            with contextlib.closing(sqlite3.connect(store)) as source, contextlib.closing(sqlite3.connect(backup)) as to:
-                source.backup(to)
+            with contextlib.closing(sqlite3.connect(store)) as old, contextlib.closing(sqlite3.connect(backup)) as to:
+                old.backup(to)
         eventually(self.readings)
         self.finish(run, interrupt=True)
         for backup, store in stores.items():

@@ -60,9 +60,9 @@ StoreTracker::StoreTracker(Instant now, const GatewayConfig& config, const Direc
       gone_dates_(now, notes, log_, clock_) {
     set_directory(directory);
     open(config, directory, notes);
-    // A blank store and a copied folder have given up their past already.
+    // A mark of another store may have come with files that were copied over the folder.
     const auto left = from_note<wire::StoreMark>(log_.witness_at_start());
-    if (left && left->address == address_ && !table_before_id_) check(*left);
+    if (left && left->store == kept_.id) check(*left);
     review();
 }
 
