@@ -2,6 +2,7 @@
 
 #include "change/simulated_apply.hpp"
 #include "stories/story.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::change {
 namespace {
@@ -70,6 +71,15 @@ TEST_F(ChangingChannels, SomeAreDropped) { expect_a_change_that_nobody_notices({
 TEST_F(ChangingChannels, SomeAreAdded) { expect_a_change_that_nobody_notices(Hardware{}.channels); }
 
 TEST_F(ChangingChannels, AllButOneAreReplaced) { expect_a_change_that_nobody_notices(others); }
+
+TEST_F(ChangingChannels, KnownIssueFlowsAreMarkedIfMostAreNewAndChannelsDifferMuch) {
+    radio().channel_spread_db = 12;
+    set_out(done + 20s, others);
+    end();
+    const auto is_marked = [&](FlowId flow) { return held(flow, start - 5s, start) && !held(flow, start, done + 15s); };
+    // With no change of channels, two are marked.
+    expect_known_issue(std::ranges::count_if(flows, is_marked), {.right = testing::Le(2), .at_worst = testing::Le(18)});
+}
 
 TEST_F(ChangingChannels, ASecondChangeFollowsTheFirst) {
     set_out(done + 40s, others);

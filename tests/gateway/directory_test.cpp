@@ -3,6 +3,7 @@
 
 #include "gateway/cluster.hpp"
 #include "punctual/core/lineage.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::testing {
 namespace {
@@ -93,6 +94,25 @@ protected:
         }
     }
 
+    /// Only gateway 0 saves the first, and it is off while the second is proposed.
+    void propose_across_a_power_cut(const Directory& first, const Directory& second) {
+        for (std::size_t i = 1; i < cluster.client(); ++i) cluster[i].sync_time = 1s;
+        cluster.send(0, wire::DirectoryUpdate{first});
+        cluster.run_for(50ms);
+        EXPECT_EQ(cluster[0].mesh_directory, first);
+        for (std::size_t i = 0; i < cluster.client(); ++i) {
+            cluster[i].writing.reset();
+            cluster.power_off(i);
+            cluster[i].sync_time = 1ms;
+        }
+        for (std::size_t i = 1; i < cluster.client(); ++i) cluster.start(i);
+        cluster.run_for(3s);
+        cluster.send(1, wire::DirectoryUpdate{second});
+        cluster.run_for(3s);
+        cluster.start(0);
+        cluster.run_for(5s);
+    }
+
     Cluster cluster{std::get<0>(GetParam())};
     const Directory one = with_valve(cluster.directory, std::get<1>(GetParam()) ? "PV-201" : "PV-202", 2);
     const Directory other = with_valve(cluster.directory, std::get<1>(GetParam()) ? "PV-202" : "PV-201", 2);
@@ -106,25 +126,34 @@ TEST_P(RivalLists, OneWinsEverywhereIfBothComeAtOnce) {
 }
 
 TEST_P(RivalLists, ThoseThatOneGatewayHadSavedAtAPowerCutGiveWay) {
-    for (std::size_t i = 1; i < cluster.client(); ++i) cluster[i].sync_time = 1s;
-    cluster.send(0, wire::DirectoryUpdate{one});
-    cluster.run_for(50ms);
-    ASSERT_EQ(cluster[0].mesh_directory, one);
-    for (std::size_t i = 0; i < cluster.client(); ++i) {
-        cluster[i].writing.reset();
-        cluster.power_off(i);
-        cluster[i].sync_time = 1ms;
-    }
-    for (std::size_t i = 1; i < cluster.client(); ++i) cluster.start(i);
-    cluster.run_for(3s);
-    cluster.send(1, wire::DirectoryUpdate{other});
-    cluster.run_for(3s);
-    cluster.start(0);
-    cluster.run_for(5s);
+    propose_across_a_power_cut(one, other);
     // One gateway of two takes no change.
     expect_everywhere(cluster.client() == 2 ? one : other);
 }
 
+using RivalsAmongThree = RivalLists;
+
+TEST_P(RivalsAmongThree, KnownIssueAnUnconfirmedProposalThatSkipsAVersionUndoesAChange) {
+    Directory skipping = cluster.directory;
+    skipping.version = 3;
+    propose_across_a_power_cut(skipping, other);
+    expect_known_issue(cluster[1].mesh_directory.devices,
+                       {.right = ::testing::Eq(other.devices), .at_worst = ::testing::Eq(skipping.devices)});
+}
+
+TEST_P(RivalsAmongThree, StayTiedButStoreReadingsUntilTheThirdGatewayIsBack) {
+    cluster.power_off(2);
+    cluster.send(0, wire::DirectoryUpdate{one});
+    cluster.send(1, wire::DirectoryUpdate{other});
+    cluster.run_with_readings(3s, 100ms);
+    cluster.run_for(1s);
+    EXPECT_EQ(cluster.handovers.size(), cluster.heard.size());
+    cluster.start(2);
+    cluster.run_for(5s);
+    expect_everywhere(cluster[0].mesh_directory == one ? one : other);
+}
+
+INSTANTIATE_TEST_SUITE_P(Gateways, RivalsAmongThree, ::testing::Combine(::testing::Values(3), ::testing::Bool()));
 INSTANTIATE_TEST_SUITE_P(Gateways, RivalLists, ::testing::Combine(::testing::Values(2, 3, 4, 5), ::testing::Bool()));
 
 TEST_F(Lists, NoProposalUndoesAChangeThatItsControllerHadNotSeen) {
