@@ -139,5 +139,10 @@ TEST_F(InstrumentColumns, FailSafeValuesSettleTheDecimalMark) {
     }
 }
 
+TEST_F(InstrumentColumns, AnOlderListsOwnDescriptionsAreNoMistake) {
+    valve("Description 1,Description 2,Desc.", "feed,north,x");
+    EXPECT_THAT(mistakes(), ElementsAre());
+}
+
 }  // namespace
 }  // namespace punctual

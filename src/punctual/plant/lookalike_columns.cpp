@@ -41,6 +41,7 @@ std::optional<Sheet::Lookalike> flows_lookalike(const Sheet& flows, std::string_
         if (heading == "watchdog") return Sheet::Lookalike{"watchdog_ms", is_valves_value};
         if (heading == "fail_safe") return Sheet::Lookalike{"fail_safe_value", is_valves_value};
         if (heading == "unit") return Sheet::Lookalike{"units"};
+        if (heading == "description" || heading == "desc" || heading == "descr") return Sheet::Lookalike{"description"};
     }
     if (heading == "failsafe" || heading == "safe") return Sheet::Lookalike{"fail_safe_value", is_valves_value};
     return limit_lookalike(std::string(heading));
