@@ -1,6 +1,5 @@
 #pragma once
 
-#include <source_location>
 #include <type_traits>
 
 #include <gmock/gmock.h>
@@ -17,8 +16,8 @@ struct KnownIssue {
 /// The test's set-up and its other assertions count as usual. known_issue.py is the same for Python.
 template <typename Result>
 void expect_known_issue(const Result& seen, const KnownIssue<std::type_identity_t<Result>>& issue,
-                        std::source_location caller = std::source_location::current()) {
-    const ::testing::ScopedTrace trace(caller.file_name(), static_cast<int>(caller.line()), "a known issue");
+                        const char* file = __builtin_FILE(), int line = __builtin_LINE()) {
+    const ::testing::ScopedTrace trace(file, line, "a known issue");
     EXPECT_THAT(seen, ::testing::Not(issue.right)) << "It no longer shows. If it is fixed, assert the right result.";
     EXPECT_THAT(seen, ::testing::AnyOf(issue.right, issue.at_worst)) << "This is worse than the known issue.";
 }
