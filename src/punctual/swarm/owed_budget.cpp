@@ -92,7 +92,8 @@ bool shows_that_it_was_calm(const Trial& trial, const FlowSpec& flow, Span span)
 
 std::int64_t most_charged(const Trial& trial, const FlowSpec& declared, Party party, const Gap& gap) {
     if (gap.admissions == 0 || (gap.lost == 0 && gap.restarts == 0)) return 0;
-    FlowSpec flow = at_its_real_rate(trial, declared, gap.span);
+    const FlowSpec at_worst = at_its_real_rate(trial, declared, gap.span);
+    FlowSpec flow = at_worst;
     const bool calm = shows_that_it_was_calm(trial, flow, gap.span);
     if (calm) flow.min_period = flow.period;
     // A paused controller was last told that the flow is admitted, so it may count all that it slept through.
@@ -104,11 +105,11 @@ std::int64_t most_charged(const Trial& trial, const FlowSpec& declared, Party pa
     if (gap.restarts > 0) return known + std::max(gap.admissions, gap.restarts) * most_in_an_outage(flow);
     // A command whose own sending causes a mark was promised, though the record has both at one instant.
     if (flow.direction == Direction::down) return std::min(gap.lost, known + gap.admissions);
-    if (calm) return woke ? gap.lost : gap.nearly_promised;
     // Which of the lost readings were sent before a mark is known only to within one at each end.
     // Heartbeats may have counted the early ones, and say nothing of the 2 s of silence that followed.
-    return std::min(gap.lost,
-                    std::max(known + 2 * gap.admissions, gap.early + gap.admissions * most_in_an_outage(flow)));
+    const std::int64_t of_any_sensor =
+        std::max(known + 2 * gap.admissions, gap.early + gap.admissions * most_in_an_outage(at_worst));
+    return std::min(calm && !woke ? gap.nearly_promised : gap.lost, of_any_sensor);
 }
 
 std::int64_t outage_reserve(const FlowSpec& flow) {

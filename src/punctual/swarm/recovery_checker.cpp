@@ -17,6 +17,13 @@ constexpr Duration longest_trial = 20s;
 // A marginal flow is often held in one run by luck.
 constexpr std::size_t calm_variants = 3;
 
+bool ends_without_a_first_gateway(const Trial& trial) {
+    return !trial.relistings.empty() && std::ranges::any_of(trial.gateways(), [&](std::size_t gateway) {
+        return std::ranges::count(trial.options.spare_gateways, gateway) == 0 &&
+               std::ranges::count(trial.relistings.back().gateways, gateway) == 0;
+    });
+}
+
 }  // namespace
 
 RecoveryChecker::RecoveryChecker(const Trial& trial, const Ledger& ledger, const StateLog& states,
@@ -62,7 +69,7 @@ void RecoveryChecker::check() {
         const Party commander = commander_for(flow.spec);
         // The standby's commands are a load that the flow did not have before the faults, and its gateway may have
         // left.
-        const bool as_before = commander == Party::primary && trial_.relistings.empty();
+        const bool as_before = commander == Party::primary && !ends_without_a_first_gateway(trial_);
         if (carries_nothing_any_more(id) && (as_before || in_calm_runs(commander, carries))) {
             if (excuse_as_shed(commander, flow.spec, end_)) continue;
             failures_.add("stuck", fmt::format("{} worked before the faults, and carries nothing after them: {}",

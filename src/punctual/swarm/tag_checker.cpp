@@ -1,6 +1,8 @@
 #include "punctual/swarm/tag_checker.hpp"
 
 #include <algorithm>
+#include <cmath>
+#include <string>
 #include <utility>
 
 namespace punctual::swarm {
@@ -15,8 +17,19 @@ bool TagChecker::ends_in_tag(std::size_t device, const Frame& frame) {
     return !same_end || ++equal_ends_ == 1;
 }
 
+bool TagChecker::repeats_too_many_tags(ByteView body) {
+    const std::size_t hash = std::hash<std::string>{}({body.begin(), body.end()});
+    const auto known = body_hashes_.try_emplace(ByteReader(body.last(tag_bytes)).take_uint(tag_bytes), hash).first;
+    if (known->second == hash) return false;
+    repeated_tags_.insert(known->first);
+    // Chance exceeds twice its mean by ten in fewer than one run of a million.
+    const double mean = std::pow(static_cast<double>(body_hashes_.size()), 2) / 2 / std::pow(256, tag_bytes);
+    return static_cast<double>(repeated_tags_.size()) > 2 * mean + 10;
+}
+
 void TagChecker::on_transmit(TrueTime now, RadioPlace place, const Transmission& transmission) {
-    if (transmission.seal || !ends_in_tag(place.device, transmission.frame))
+    const Frame& frame = transmission.frame;
+    if (transmission.seal || !ends_in_tag(place.device, frame) || repeats_too_many_tags(view(frame.body)))
         failures_.add("unsealed", fmt::format("device {} sent a frame without a tag {}", place.device, at_time(now)));
 }
 

@@ -18,6 +18,8 @@ plant_bug(reusing_serials_after_a_restart mesh/device.cpp
     "blocks_.first() * serial_block" "serial_block" serial_reused)
 plant_bug(tagging_all_frames_alike mesh/link/hop_guard.cpp
     "tag(cover_frame(frame, view(frame.body), neighbour, step).bytes())" "tag(cover_frame(frame, view(frame.body), neighbour, step).bytes()) * 0" unsealed)
+plant_bug(shortening_every_tag core/crypto.cpp
+    "first_bytes(digest(bytes))" "first_bytes(digest(bytes)) % 1000000" unsealed)
 plant_bug(overlooking_a_rollback gateway/store_tracker.cpp
     "!marks_.accounts_for(mark)" "false" history_gap)
 plant_bug(hiding_a_loss gateway/store_tracker.cpp
