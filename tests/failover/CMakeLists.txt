@@ -7,3 +7,5 @@ foreach(scenario herd crash-in-alarm)
              COMMAND measure_failover ${pilot} ${pilot}/scenarios/${scenario}.toml 1 2 3 4 5)
     set_tests_properties(failover.${scenario} PROPERTIES LABELS failover)
 endforeach()
+
+punctual_python_tests(failover)
