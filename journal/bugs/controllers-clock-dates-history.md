@@ -6,7 +6,7 @@
 
 **Cause.** A controller's rows took its machine's time of day.
 
-**Fix.** They take the time in the gateways' pulses. The machine's own is kept only while it agrees with that. Rows from before the first such pulse are dated again. `--from 10m` counts back from the gateways' time too.
+**Fix.** They take the time in the gateways' pulses. The machine's own is kept only while it agrees with that. Otherwise it is moved to the nearest date that does. The fix's tester, a model, showed that taking one gateway's own date fails when one clock of two is wrong. Rows from before the first such pulse are dated again. `--from 10m` counts back from the gateways' time too.
 
 **Cost.** No row is written until a gateway has compared clocks with a peer, which it must do to store one anyway.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Each page of 256 KiB had a sync of its own.
 
-**Fix.** Up to three recent pages share a sync.
+**Fix.** Up to three recent pages share a sync. It took 9.1 s in one run on a busy host. That used half the tester's valves at twice the rate, since a device may no longer have so many.
 
 **Cost.** A live batch may wait behind a write of 768 KiB on the disk that is being filled. The time still grows with the volume.
 

@@ -6,8 +6,8 @@
 
 **Cause.** Batches that a gateway fetched and declined counted as copied.
 
-**Fix.** Offers name the sender's size and age limit. A gateway that declines rows of a leaver which keeps more says so. If all that are offered them do, `apply` waits, and says how to make room or give the rows up.
+**Fix.** Offers name the sender's size and age limit. A gateway that declines rows of a leaver which keeps more says so. If all that are offered them do, `apply` stops, and says how to make room or give the rows up. At first it waited, and the fix's tester, a model, showed that a pause of the leaver then passed for consent.
 
-**Cost.** Logs with equal limits trim at slightly different rows, so a leaver whose log is under a quarter larger is not waited for.
+**Cost.** Where disks and not options set the limit, a leaver whose log is under a quarter larger is let go. So is one that falls silent before the others have been through its rows.
 
 **Tests.** `LongestHistory.*`.

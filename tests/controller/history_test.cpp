@@ -265,6 +265,17 @@ TEST(Notes, AreDatedByTheGatewaysWhateverTheControllersClockSays) {
     }
 }
 
+TEST(Notes, AreDatedByTheGatewayThatTheControllerAgreesWithIfTwoClocksAreTied) {
+    Bench bench;
+    for (FakeGateway& gateway : bench.gateways) gateway.gives_date = false;
+    const auto today = [&] { return UtcTime{1000h + bench.now.time_since_epoch()}; };
+    Seat& seat = bench.add({valve}, {.time_of_day = today() + 1s});
+    bench.run_for(1050ms);
+    bench.tell(wire::Pulse{.beat = {bench.now}, .ready = true, .date = today() - 1h, .date_error = 1h});
+    bench.run_for(2ms);
+    EXPECT_LE(abs(seat.controller.history_date() - today()), 500ms);
+}
+
 TEST(Notes, OfALongOutageKeepItsChangesAndSayWhichCommandsAreMissing) {
     Bench bench;
     Seat& seat = bench.add({valve});

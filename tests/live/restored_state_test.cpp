@@ -222,7 +222,8 @@ TEST_F(RestoredState, HasAGatewaysFileOfTheFirstFormatRead) {
     const auto setup = host::read_setup<GatewaySetup>(file);
     std::string text = net::read_file(file).replace(0, GatewaySetup::heading.size(), "punctual gateway 1\n");
     text.resize(text.size() - encoded(setup.directory.past).size() - encoded(setup.directory.membership).size() -
-                encoded(setup.directory.band).size() - encoded(setup.directory.instruments).size());
+                encoded(setup.directory.band).size() - encoded(setup.directory.instruments).size() -
+                encoded(setup.directory.unlabelled).size() - encoded(setup.directory.last_rows).size());
     net::write_private_file(file, text);
     EXPECT_EQ(host::read_setup<GatewaySetup>(file).directory, setup.directory);
 }

@@ -241,6 +241,15 @@ TEST_F(FullDisk, AReserveLeavesAsMuchOfASmallDiskFreeAsItTakes) {
     EXPECT_GT(running.counters.stored_bytes, 7 * mib);
 }
 
+TEST_F(FullDisk, AStoreThatIsSetAsideGivesUpItsReserve) {
+    ASSERT_FALSE(DiskWriter(folder).write({.entry = {1}, .reserve = 4 * mib}));
+    zero_pages(1, 1);
+    const fs::path aside = DiskWriter(folder).set_aside().value();
+    const std::uint64_t before = fs::space(folder).available;
+    fs::remove(aside / "store.sqlite");
+    EXPECT_LE(fs::space(folder).available - before, mib);
+}
+
 TEST_F(FullDisk, ALogLeavesTheLastBlocksForAnotherStoreToOpenWith) {
     RunningLog(folder, 0).add(10);
     fill();

@@ -351,10 +351,10 @@ void Change::change_gateways(Duration watch, Outcome& outcome) {
             keep_gateway(stranded->gateway,
                          fmt::format("no other gateway can serve {}", fmt::join(stranded->devices, ", ")));
         } else {
-            const auto& [reason, cure] = std::get<Waiting>(next);
+            const auto& [reason, cure, is_for_operator] = std::get<Waiting>(next);
             const Duration waited = net::machine_now() - stepped_at;
             if (waited > worth_saying && said.insert(reason).second) options_.say("Waiting for " + reason);
-            if (waited < options_.wait && !trial_.interrupted()) continue;
+            if (waited < options_.wait && !is_for_operator && !trial_.interrupted()) continue;
             outcome.unfinished = fmt::format("It still waits for {}. Run this again to go on{}{}", reason,
                                              cure.empty() ? "" : ". ", cure);
             return;

@@ -178,7 +178,8 @@ std::optional<Waiting> Judge::await_room(const std::string& leaver) const {
     return Waiting{
         fmt::format("{} to have room for the older history that only {} keeps", fmt::join(small, ", "), leaver),
         fmt::format("Give them its --keep-days, its --keep-gib and enough disk. To give that history up, switch {} off",
-                    leaver)};
+                    leaver),
+        true};
 }
 
 NextStep Judge::give_vote(const std::string& newcomer) const {

@@ -77,8 +77,9 @@ void Repair::on_offer(Instant now, Address from, const wire::Offer& offer) {
     donor.offered = offer.awaits_taken ? offer.batches : Holdings{};
     const bool begins_to_wait = !std::exchange(donor.awaits_taken, offer.awaits_taken) && offer.awaits_taken;
     owes_answer_ = owes_answer_ || begins_to_wait;
-    // Logs with the same limits differ a little, and so do the rows that they have trimmed.
-    const bool is_larger = offer.stored_bytes > counters_.stored_bytes + counters_.stored_bytes / 4 + max_page_bytes;
+    // Logs that their disks limit differ a little, and so do the rows that they have trimmed.
+    const std::uint64_t room = std::min(config_.retention.bytes, counters_.stored_bytes + counters_.stored_bytes / 4);
+    const bool is_larger = offer.stored_bytes > room + max_page_bytes;
     donor.keeps_more = is_larger || offer.keeps_for > config_.retention.age;
     donor.declined_some = false;
     donor.offered_at = now;

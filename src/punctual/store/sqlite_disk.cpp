@@ -87,6 +87,9 @@ fs::path set_damaged_store_aside(const fs::path& folder) {
     for (const char* ending : file_endings) {
         if (exists(file_in(folder, ending))) rename(file_in(folder, ending), file_in(aside, ending));
     }
+    // Cutting the file at its own end frees its reserve, which its successor needs.
+    std::error_code absent;
+    if (const auto bytes = file_size(file_in(aside), absent); !absent) resize_file(file_in(aside), bytes, absent);
     return aside;
 }
 

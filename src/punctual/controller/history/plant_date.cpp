@@ -24,7 +24,7 @@ std::optional<UtcTime> present_date(const GatewayLinks& gateways, Instant now, U
     if (link == nullptr || !link->date) return std::nullopt;
     const UtcTime date = *link->date + (now - link->pulse_at);
     const UtcTime latest = *link->date + (now - link->current_to()) + link->date_error;
-    return assumed >= date - link->date_error && assumed <= latest ? assumed : date;
+    return std::max(date - link->date_error, std::min(assumed, latest));
 }
 
 std::optional<Duration> dates_differ_by(const GatewayLinks& gateways, Instant now) {

@@ -10,7 +10,7 @@ namespace punctual::control {
 std::optional<UtcTime> latest_date(const GatewayLinks& gateways, Instant now, Instant at);
 /// The gateways' clocks had passed this date by then.
 std::optional<Instant> latest_instant(const GatewayLinks& gateways, Instant now, UtcTime date);
-/// The date now. It is `assumed` if that may be right, so that the delays of pulses do not move it to and fro.
+/// Of the dates that it may be now, the nearest to `assumed`, which so settles a tie between two gateways' clocks.
 std::optional<UtcTime> present_date(const GatewayLinks& gateways, Instant now, UtcTime assumed);
 /// The most by which two gateways' dates of one moment differ.
 std::optional<Duration> dates_differ_by(const GatewayLinks& gateways, Instant now);
