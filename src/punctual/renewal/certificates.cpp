@@ -130,6 +130,10 @@ OpenRenewal Certificates::open_renewal() const {
 }
 
 void Certificates::begin_or_resume(bool stolen) {
+    // A credential may just have been copied to a gateway. Its generation must be known, or it would be given out
+    // twice.
+    constexpr Duration time_to_notice_a_file = 2s;
+    gateways_.pause(time_to_notice_a_file);
     const GatewayPoll::Answers answers = gateways_.ask();
     const net::CertificateFacts present = net::facts_of(authority());
     const OpenRenewal kind = stolen ? OpenRenewal::after_theft : OpenRenewal::planned;
