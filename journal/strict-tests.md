@@ -43,6 +43,9 @@ Swarm seed 547 is back, and passes. `FarFlows` again allows no readmission: ther
 | Loops leave and return whole | `LoopsOnAPathWithRoomForSome`. With each flow on a device of its own, paths differ, and 2 loops of 8 were carried in part |
 | Modbus, never stale with held receipts | `ProcessImage.AValveThatIsWritten*`, since nothing can force bundles on a live plant |
 | The regression's overload is one | Asserted again, of Punctual's own share and of the baseline's figure |
+| `LongCommands` searched 500 seeds | Played once on all 500, with a share of 1 on each. The test keeps its 70, where the plain one had 20 |
+
+The first five each failed with one line of the product made wrong.
 
 ## The seven checkers
 
@@ -60,6 +63,7 @@ Swarm seed 547 is back, and passes. `FarFlows` again allows no readmission: ther
 
 - **The swarm's fixed seeds.** About one seed in 30 ends in `not_readmitted`, so a new draw fails one of 40 three times in four. It happened at once: after the payloads got labels, seeds 16 and 54115 failed. Only a fix of the mesh's recovery ends that.
 - **`failover.herd`** passes because its five seeds are good ones: 3 late flows, against 42 on the next 19. Most are marked `weak_link`, and one seed has 11 as `gateway_lost`. `test_many_seeds.py` now shows it.
+- **Changing channels** fails on 1 of 8 other seeds: a far sensor is marked `weak_link` for 2.5 s. **`root-blinks`** passed on 80 of 80. **`priority-inversion`** asserts on 20 seeds what its known issue breaks on 2 of 50.
 - **`priority0-overload` on seed 1** asserted what a quarter of all draws fail. That seed is now one of the known issue's twenty, and the plain test of seeds 1 to 8 stays.
 - **The two tests of public traces** skipped without files from outside the project. The files are now beside them.
 - **Tests that need mounts** still skip where `unshare -rm` is forbidden, since nothing else fills a real disk without root.

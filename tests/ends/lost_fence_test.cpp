@@ -1,9 +1,9 @@
 // Valves whose flash or whose file is not all that it should be.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "ends/rig.hpp"
 #include "punctual/mesh/frame/message_key.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -93,7 +93,7 @@ TEST_F(LostFence, KnownIssueATakeoverBehindAPartitionIsLostWithTheFlash) {
     device_flash = {};
     restart();
     const bool obeys_the_earlier = obeys(of_term(1, 1), false);
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(obeys_the_earlier), "obeys_the_earlier");
+    expect_known_issue(obeys_the_earlier, {.right = false, .at_worst = true});
 }
 
 using FailedFlash = LostFence;
@@ -104,7 +104,13 @@ TEST_F(FailedFlash, KnownIssueStopsASensorWhenItsSerialsEnterANewBlock) {
     restart();
     for (Serial sent = 1; sent < serial_block; ++sent) device->send(now, sensor_flow.id, numbered(sent));
     bare.fails = true;
-    EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(device->send(now, sensor_flow.id, numbered(0))), "worn out");
+    std::string error;
+    try {
+        device->send(now, sensor_flow.id, numbered(0));
+    } catch (const std::runtime_error& thrown) {
+        error = thrown.what();
+    }
+    expect_known_issue(error, {.right = testing::IsEmpty(), .at_worst = testing::HasSubstr("worn out")});
 }
 
 using SwappedFlows = LostFence;

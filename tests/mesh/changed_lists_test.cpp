@@ -1,10 +1,10 @@
 // Devices whose files are not those of the directory in force.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "mesh/fakes.hpp"
 #include "punctual/core/lineage.hpp"
 #include "punctual/mesh/ends/sink.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -69,7 +69,7 @@ TEST_F(ChangedUnits, AReadingIsLabelledWithThoseOfItsDevicesFile) {
 TEST_F(ChangedUnits, KnownIssueAReadingInUnitsThatTheListsHaveNeverHadIsDroppedAndNotShownAsAFault) {
     const bool handed_on = take(reading_in("psi", 1)).has_value();
     ASSERT_TRUE(!handed_on || log.arrivals[0].payload.label.outdated);
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(handed_on), "handed_on");
+    expect_known_issue(handed_on, {.right = true, .at_worst = false});
 }
 
 TEST_F(ChangedUnits, SpoilNoMergedTagBeforeOrAfterTheDeviceGetsItsFile) {
