@@ -125,7 +125,7 @@ TEST_F(UserMap, ShowsTheSubstituteForAValueThatIsMissingStaleOrTooLarge) {
         "30004\n");
     EXPECT_THAT(read(Table::input, 0, 4), ElementsAre(9999, 65535, 65535, 0));
     plant.deliver(pressure, {-1});
-    EXPECT_THAT(read(Table::input, 0, 4), ElementsAre(9999, 0, 0, 0));
+    EXPECT_THAT(read(Table::input, 0, 4), ElementsAre(9999, 65535, 0, 0));
     plant.deliver(pressure, {7});
     plant.time += 1500ms;
     EXPECT_THAT(read(Table::input, 0, 4), ElementsAre(7, 7, 1500, 1));
@@ -222,12 +222,14 @@ TEST_F(UserMap, ShowsEverySubstituteOfAFlowThatIsAFault) {
 }
 
 TEST_F(UserMap, TheSubstituteLastIsNeverABadValue) {
-    plant.listed.ranges.push_back({pressure, {0, 100}});
+    plant.listed.ranges.push_back({pressure, {-10, 100}});
     serve("flow,address,type,substitute\nPT,30001,uint16,last\n");
     plant.deliver(pressure, {140});
     EXPECT_THAT(read(Table::input, 0, 1), ElementsAre(65535));
     plant.deliver(pressure, {21});
     plant.deliver(pressure, {140});
+    EXPECT_THAT(read(Table::input, 0, 1), ElementsAre(21));
+    plant.deliver(pressure, {-5});
     EXPECT_THAT(read(Table::input, 0, 1), ElementsAre(21));
 }
 

@@ -3,6 +3,7 @@
 
 #include "modbus_plant.hpp"
 #include "punctual/bridge/last_values.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::bridge {
 namespace {
@@ -123,6 +124,15 @@ TEST_F(Start, ShowsAValvesLastCommandAsStaleAndDoesNotSendItAgain) {
     plant.open(control_valve);
     ASSERT_EQ(image.command({{control_valve, half_open}}, {plant.time, plant.time, 1}), ProcessImage::Dispatch::sent);
     EXPECT_THAT(sample(control_valve), FieldsAre(ElementsAre(50), Quality::stale, 610ms));
+}
+
+TEST_F(Start, KnownIssueRestoresNoSoundValueFromBeforeAFault) {
+    plant.store(pressure, {1}, 1s);
+    plant.store(pressure, {NAN}, 500ms);
+    start();
+    hear_meter();
+    ASSERT_EQ(sample().quality, Quality::fault);
+    expect_known_issue(image.last_sound(pressure), {.right = ElementsAre(1), .at_worst = testing::IsEmpty()});
 }
 
 }  // namespace

@@ -14,7 +14,7 @@ bool is_available(const FlowStatus& valve) { return valve.in_charge || valve.vac
 
 }  // namespace
 
-ProcessImage::ProcessImage(ControlPort& port) : port_(port) {
+ProcessImage::ProcessImage(ControlPort& port, Holds holds) : port_(port), fits_(std::move(holds)) {
     port.subscribe(*this);
     ProcessImage::on_directory(port.directory());
 }
@@ -62,9 +62,16 @@ void ProcessImage::on_status(const FlowStatus& status) {
     if (Tag* tag = find(status.flow)) tag->state = status.state;
 }
 
-void ProcessImage::keep(Tag& tag, const Payload& payload, std::optional<Instant> sent_after) {
+Values ProcessImage::values_in(const PayloadFormat& format, const Payload& payload) const {
+    Values values = format.unpack(payload);
+    if (values.fault.empty() && !fits_(format.flow().id, values.numbers))
+        values.fault = "it does not fit its registers";
+    return values;
+}
+
+void ProcessImage::keep(Tag& tag, const Payload& payload, std::optional<Instant> sent_after) const {
     tag.payload = payload;
-    if (tag.format && tag.format->unpack(payload).fault.empty()) tag.last_sound = payload;
+    if (tag.format && values_in(*tag.format, payload).fault.empty()) tag.last_sound = payload;
     tag.sent_after = sent_after;
     tag.restored.reset();
 }
@@ -99,7 +106,7 @@ Sample ProcessImage::sample(FlowId flow, Instant now) const {
     if (format(flow) == nullptr || lacks_value(flow)) return {};
     const Tag& tag = tags_[number(flow)];
     const FlowSpec& spec = format(flow)->flow();
-    Values values = format(flow)->unpack(tag.payload);
+    Values values = values_in(*format(flow), tag.payload);
     if (!tag.sent_after) return {std::move(values.numbers), Quality::stale};
     const Duration age = now - *tag.sent_after;
     // Since a receipt in history, the valve may have failed safe or had another controller. Once its watchdog is due it

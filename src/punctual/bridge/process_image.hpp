@@ -18,8 +18,12 @@ struct Sample {
 /// Each flow's last value, and the valves that are being written to. It knows nothing of registers.
 class ProcessImage final : private ControlListener {
 public:
+    /// Whether whatever shows a flow can hold these numbers. If not, they are a fault.
+    using Holds = std::function<bool(FlowId flow, std::span<const double> numbers)>;
+
     /// Opens every flow of readings on `port`, now and as they are added. The port must stop before this does.
-    explicit ProcessImage(ControlPort& port);
+    explicit ProcessImage(
+        ControlPort& port, Holds holds = [](FlowId /*flow*/, std::span<const double> /*numbers*/) { return true; });
 
     /// Null for a flow that the plant lacks.
     [[nodiscard]] const PayloadFormat* format(FlowId flow) const;
@@ -62,10 +66,12 @@ private:
     void on_charge(FlowId flow, bool in_charge) override;
     void on_directory(const Directory& directory) override;
 
-    static void keep(Tag& tag, const Payload& payload, std::optional<Instant> sent_after);
+    void keep(Tag& tag, const Payload& payload, std::optional<Instant> sent_after) const;
+    [[nodiscard]] Values values_in(const PayloadFormat& format, const Payload& payload) const;
     [[nodiscard]] Tag* find(FlowId flow);
 
     ControlPort& port_;
+    Holds fits_;
     std::vector<Tag> tags_;            ///< By flow number.
     std::map<FlowId, Instant> holds_;  ///< The valves that are open, and until when.
 };

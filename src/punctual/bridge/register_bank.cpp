@@ -16,7 +16,7 @@ RegisterBank::RegisterBank(ControlPort& port, const ModbusOptions& options, std:
     : port_(port),
       allow_writes_(options.allow_writes),
       layout_(layout ? std::move(layout) : default_layout(options.low_word_first)),
-      image_(port) {
+      image_(port, std::bind_front(&RegisterLayout::holds, layout_.get())) {
     port.subscribe(*this);
     layout_->follow(port.directory());
 }
@@ -35,12 +35,6 @@ double RegisterBank::raw_number(const Point& point, const Sample& sample) const 
     return (point.shows == Shows::good ? sample.quality == Quality::good : is_usable(sample.quality)) ? 1 : 0;
 }
 
-Sample RegisterBank::sample_of(FlowId flow, Instant now) const {
-    Sample sample = image_.sample(flow, now);
-    if (is_usable(sample.quality) && !layout_->holds(flow, sample.numbers)) sample.quality = Quality::fault;
-    return sample;
-}
-
 Refusal RegisterBank::read(RegisterPlace first, std::span<std::uint16_t> words) const {
     const int count = static_cast<int>(words.size());
     if (!layout_->has_unit(first.unit)) return Refusal::path_unavailable;
@@ -55,7 +49,7 @@ Refusal RegisterBank::read(RegisterPlace first, std::span<std::uint16_t> words) 
     for (const Point& point : points) {
         const PayloadFormat* format = point.flow ? image_.format(*point.flow) : nullptr;
         const auto flow = format != nullptr && point.variable < format->variables().size() ? point.flow : std::nullopt;
-        if (flow != sampled) sample = flow ? sample_of(*flow, now) : Sample{};
+        if (flow != sampled) sample = flow ? image_.sample(*flow, now) : Sample{};
         sampled = flow;
         const Words held = point.encoding.words_of(raw_number(point, sample));
         for (int i = 0; i < point.encoding.width(); ++i) {

@@ -44,8 +44,6 @@ private:
 
     void on_directory(const Directory& directory) override { layout_->follow(directory); }
 
-    /// The flow is a fault if any of its values does not fit its registers.
-    [[nodiscard]] Sample sample_of(FlowId flow, Instant now) const;
     [[nodiscard]] double raw_number(const Point& point, const Sample& sample) const;
     /// Nothing unless the words are all of some valves' values, once each.
     [[nodiscard]] std::optional<Written> decode(RegisterPlace first, std::span<const std::uint16_t> words) const;
