@@ -25,10 +25,10 @@ To see why the system has its shape, read these five first: [a schedule instead 
 
 ## Gateways and disks
 
-- **Storing a reading:** [two disks](two-disks.md); [repair](repair-and-doubt.md); [damaged and full disks](bad-and-full-disks.md); [what may be deleted or claimed](trusting-a-disk.md)
-- **History:** [store ids](store-ids.md); [its speed for many flows](history-of-many-flows.md)
-- **Changing the lists:** [while the plant runs](live-changes.md); [telling them apart](telling-lists-apart.md); [lists and revocations by majority](lists-by-majority.md)
-- **Keys and counters:** [the state folder](keys-and-state.md); [boot counters that go back](lost-boot-counters.md); [serials and secrecy](serials-and-secrecy.md); [end-to-end tags in full](end-to-end-tags.md)
+- **Storing a reading:** [two disks](two-disks.md); [repair](repair-and-doubt.md); [damaged and full disks](bad-and-full-disks.md); [what may be deleted or claimed](trusting-a-disk.md); [rows' ages and reserved room](ages-and-reserves.md)
+- **History:** [store ids](store-ids.md); [its speed for many flows](history-of-many-flows.md); [how a payload keeps its units](labelled-payloads.md)
+- **Changing the lists:** [while the plant runs](live-changes.md); [telling them apart](telling-lists-apart.md); [lists and revocations by majority](lists-by-majority.md); [one set of rules](one-set-of-rules.md); [rival lists](rival-lists.md); [what `provision` holds back](holding-back.md)
+- **Keys and counters:** [the state folder](keys-and-state.md); [retiring keys and authorities](retiring-keys-and-authorities.md); [open holes on the air](open-attacks-on-the-air.md); [boot counters that go back](lost-boot-counters.md); [serials and secrecy](serials-and-secrecy.md); [end-to-end tags in full](end-to-end-tags.md)
 - **Processes and links:** [clocks, sockets and threads](live-cluster.md); [silent and slow peers](silent-peers.md); [one controller behind many gateways](controller-speed.md)
 - **Without a stop:** [tagged fields](tagged-wire.md); [renewing certificates](renewing-certificates.md); [renewing keys](renewing-keys.md); [adding and removing gateways](changing-gateways.md); [changing the channels](changing-channels.md)
 
@@ -44,7 +44,7 @@ To see why the system has its shape, read these five first: [a schedule instead 
 
 - **Methods:** [the fault swarm](fault-swarm.md) and [its rules](swarm-rules.md); [judging history's warnings](warning-oracle.md); [the check from outside](outside-check.md) and [its rules](outside-check-rules.md)
 - **Checks:** [at 0.3.0](check-at-0.3.0.md); [after store ids](check-after-store-ids.md); [after bids and refunds](check-after-last-fixes.md); [each fault of 0.2.0 and its test](faults-by-cause.md); [earlier leads](old-leads.md)
-- **Reviews:** [changed fault tests](review-of-changed-tests.md); [the planned link layer](review-of-the-planned-link-layer.md)
+- **Reviews:** [changed fault tests](review-of-changed-tests.md); [strict tests and checkers](strict-tests.md); [the planned link layer](review-of-the-planned-link-layer.md)
 
 ## The mesh of 0.2.0, since removed
 
