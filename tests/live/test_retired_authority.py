@@ -1,6 +1,7 @@
 """A retired authority stays retired, and `renew` says no more than the gateways have done."""
 import os
 import re
+import shutil
 from datetime import UTC, datetime
 from pathlib import Path
 from unittest import mock
@@ -28,6 +29,9 @@ class RetiredAuthority(SpreadTest):
         eventually(self.machine("gateways/GW-1/oldest.authority-1").exists)
         self.assertFalse(takes_calls("GW-1", old))
         self.assertTrue(takes_calls("GW-1", self.state / "clients/operator"))
+        eventually(self.readings)
+        # As in a backup from between the writing of the authority and that of the operator's credential.
+        shutil.copy(old / "credential.pem", self.state / "clients/operator")
         eventually(self.readings)
 
     def test_a_backup_from_within_the_renewal_does_not_bring_it_back(self) -> None:

@@ -6,6 +6,7 @@
 
 #include "punctual/live/provisioning/origin.hpp"
 #include "punctual/net/credential_file.hpp"
+#include "punctual/net/files.hpp"
 #include "punctual/plant/plant.hpp"
 #include "punctual/plant/words.hpp"
 
@@ -27,6 +28,17 @@ client::Access read_and_warn(const std::filesystem::path& folder) {
     client::Access access = client::read_access(folder);
     if (const std::string warning = access.credential.file->warning(); !warning.empty())
         fmt::print(stderr, "Warning: {}.\n", warning);
+    return access;
+}
+
+/// `renew authority` writes the authority first. A backup from that moment has an operator of the retired one.
+client::Access operators_access(const live::StateFolder& state) {
+    client::Access access = read_and_warn(state.client(live::operator_client));
+    if (!exists(state.authority())) return access;
+    const net::Credential authority{net::read_file(state.authority())};
+    if (const net::CertificateFacts own = net::facts_of(access.credential);
+        own.authority < net::facts_of(authority).authority)
+        access.credential = net::issue(authority, own.holder);
     return access;
 }
 
@@ -84,7 +96,7 @@ live::StateFolder LivePlantOptions::state() const {
 client::Access LivePlantOptions::access(Use use) const {
     if (access_) return read_and_warn(*access_);
     const auto usual = from_environment("PUNCTUAL_ACCESS");
-    if (!usual) return read_and_warn(state().client(live::operator_client));
+    if (!usual) return operators_access(state());
     client::Access access = read_and_warn(*usual);
     if (!state_ && !plant()) return access;
     if (!state_ && !from_environment("PUNCTUAL_STATE") && !live::has_state_here(plant().value())) {
