@@ -30,9 +30,9 @@ TEST_F(ShedFlows, ReturnOnceAnAlarmIsOver) {
 TEST_F(ShedFlows, ValvesWithSpentBudgetsGetAllTheirCommandsOnAnIdleMesh) {
     two_gateways();
     std::vector<FlowId> valves;
-    for (const double y : {-0.3, -0.1, 0.1, 0.3})
+    for (const double y : {-0.5, -0.4, -0.3, -0.1, 0.1, 0.3, 0.4, 0.5})
         valves.push_back(flow(0.5, y, {.direction = Direction::down, .period = 100ms, .deadline = 250ms, .q = 0.99}));
-    for (const Duration at : {20s, 31s, 42s, 53s}) happens(at, 3s, event::Obstruct{{0, 1}, 150});
+    for (const Duration at : {20s, 31s, 42s, 53s}) happens(at, 3s, event::SlowDisk{{0, 1}, 1500ms});
     begin(103s);
     end();
     for (const FlowId valve : valves) {
