@@ -41,24 +41,37 @@ public:
             const std::optional<Parcel> parcel = member().poll(now, situation(), measure);
             if (parcel) joining().send(now, *parcel);
         }
+        if (now >= plea_due()) plead(now);
         run_parts(now);
     }
-    [[nodiscard]] Instant next_wakeup() const override { return std::min(parts_wakeup(), member_due()); }
+    [[nodiscard]] Instant next_wakeup() const override { return std::min({parts_wakeup(), member_due(), plea_due()}); }
 
 private:
     void on_parcel_arrived(Instant now, const Parcel& parcel) override {
         if (!joining().time()) return;
-        Member::News news = member().open(now, *joining().time(), parcel);
+        Member::News news = member().open(now, *joining().time(), parcel,
+                                          std::min(data().wayless_since(), data().parentless_since()) != never);
         if (member().take_own_key_used()) listener_.on_own_key_used(now);
         if (auto* assignment = std::get_if<Assignment>(&news)) data().adopt(now, std::move(*assignment));
         data().expect(member().expected_neighbours());
         if (std::holds_alternative<SurveyRequest>(news)) joining().survey_late(now);
+        if (std::holds_alternative<Member::FreshStart>(news)) joining().start_afresh(now);
         if (const auto* grant = std::get_if<Grant>(&news)) listener_.on_grant(now, *grant);
     }
 
     /// Devices that get power together are mostly all new, and a request would take seconds to find the far ones.
     void on_probed(Instant now) override {
         if (member().begin_first_survey(now)) joining().survey_late(now);
+    }
+
+    void plead(Instant now) {
+        const auto heard_since = [&](Instant since) { return joining().ways_up(now, since); };
+        if (const std::optional<Parcel> plea = member().plead(now, situation(), heard_since))
+            joining().send(now, *plea);
+        joining().search(now);
+    }
+    [[nodiscard]] Instant plea_due() const {
+        return joining().time() && has_member() ? member_->plea_due(situation()) : never;
     }
 
     [[nodiscard]] bool has_member() const { return member_ && member_->epoch() == joining().time()->epoch; }
@@ -71,7 +84,7 @@ private:
         return *member_;
     }
     [[nodiscard]] Member::Situation situation() const {
-        return {*joining().time(), findings_of(joining()), data().wayless_since()};
+        return {*joining().time(), findings_of(joining()), data().wayless_since(), data().parentless_since()};
     }
     [[nodiscard]] Instant member_due() const {
         if (!joining().time()) return never;

@@ -90,6 +90,7 @@ public:
 
     void on_frame(Instant now, std::size_t radio, const Reception& reception) override {
         if (kind_of(reception.frame) == FrameKind::data) coordinator_.on_traffic(now, reception.frame.body.size());
+        coordinator_.on_heard(now, reception.frame.source);
         PlannedNode::on_frame(now, radio, reception);
     }
     void on_wakeup(Instant now) override {

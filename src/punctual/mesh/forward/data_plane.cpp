@@ -216,10 +216,19 @@ public:
         }
         const WaysUp& ways = sender.ways_up();
         const auto works = [&](const WaysUp::Way& way) { return ways.works(now, *way.link); };
-        const bool is_wayless = !ways.all().empty() && std::ranges::none_of(ways.all(), works);
+        is_dead_end = is_dead_end && parentless_since() != never;
+        const bool is_wayless = is_dead_end || (!ways.all().empty() && std::ranges::none_of(ways.all(), works));
         wayless_since = is_wayless ? std::min(wayless_since, now) : never;
         ran_at_ = now;
         wakeup_ = next_wakeup();
+    }
+
+    [[nodiscard]] Instant parentless_since() const {
+        const std::span<const WaysUp::Way> ways = sender.ways_up().all();
+        for (const BrokenLink& link : sender.broken_links()) {
+            if (!ways.empty() && link.neighbour == ways.front().link->plan.neighbour) return link.silent_since;
+        }
+        return never;
     }
 
     [[nodiscard]] Instant next_wakeup() {
@@ -282,6 +291,7 @@ public:
     Sender sender;
     Acknowledger acknowledger;
     Instant wayless_since = never;
+    bool is_dead_end = false;
 
 private:
     [[nodiscard]] Instant switch_at() const {
@@ -356,7 +366,9 @@ private:
         }
         // The next frame is likely to go the way of the last.
         if (const auto down = last_went_down_ ? sender.downward().next_news(now) : std::nullopt) return {*down};
-        return {sender.upward().news(now)};
+        WayUpNews up = sender.upward().news(now);
+        up.closed |= is_dead_end;
+        return {up};
     }
 
     double full_power_dbm_;
@@ -457,6 +469,12 @@ std::vector<WantedClock> DataPlane::wanted_clocks(Instant now) const { return lo
 std::vector<Address> DataPlane::missing_clocks(Instant now) const { return logic_->missing_clocks(now); }
 
 Instant DataPlane::wayless_since() const { return logic_->wayless_since; }
+
+Instant DataPlane::parentless_since() const { return logic_->parentless_since(); }
+
+void DataPlane::doubt_parent(Instant now) { logic_->sender.doubt_parent(now); }
+
+void DataPlane::mark_dead_end() { logic_->is_dead_end = true; }
 
 void DataPlane::acknowledge_loudly(Instant now) { logic_->acknowledge_loudly(now); }
 

@@ -62,6 +62,9 @@ public:
     [[nodiscard]] std::vector<WantedClock> wanted_clocks(Instant now) const override;
     [[nodiscard]] std::vector<Address> missing_clocks(Instant now) const override;
     [[nodiscard]] Instant wayless_since() const override;
+    [[nodiscard]] Instant parentless_since() const override;
+    void doubt_parent(Instant now) override;
+    void mark_dead_end() override;
     void close_windows(bool closed) override;
     void abandon(Instant now) override;
     [[nodiscard]] const NodePlan* active() const override;

@@ -8,6 +8,8 @@ namespace {
 
 /// How often a closed way is asked whether it still is.
 constexpr Duration closed_way_gap = 1s;
+/// Longer than the gap between heartbeats, so a device with a flow needs no such try.
+constexpr Duration other_way_gap = 2s;
 /// So many questions in windows go unanswered before one takes the appointment.
 constexpr int asks_in_windows = 2;
 /// Commands may take every clear window. A parcel that has waited so long goes before them, or preempts: it would
@@ -19,6 +21,21 @@ bool asks_in_appointment(const LinkState& link) {
     const auto is_too_short = [](const auto& window) { return window.most_bytes < ClockExchange::answer_bytes; };
     return !link.appointments.empty() &&
            (link.unanswered_asks >= asks_in_windows || std::ranges::all_of(link.windows, is_too_short));
+}
+
+bool seems_to_lead_up(Instant now, const LinkState& link) {
+    return !link.goes_down() && !link.is_broken() && !WaysUp::is_closed(now, link);
+}
+
+/// When a device whose parent has failed tries its other ways up. An idle one would otherwise trust them for good, and
+/// neither it nor its children would look for a real way.
+Instant other_ways_due(Instant now, std::span<const LinkState> links) {
+    if (links.empty() || links.front().goes_down() || seems_to_lead_up(now, links.front())) return never;
+    Instant quiet_since = links.front().is_broken() ? links.front().failing_since() : Instant::min();
+    for (const LinkState& link : links) {
+        if (seems_to_lead_up(now, link)) quiet_since = std::max(quiet_since, link.succeeded_at());
+    }
+    return quiet_since + other_way_gap;
 }
 
 }  // namespace
@@ -66,11 +83,19 @@ void Errands::on_try(Instant now, LinkState& link) {
     if (WaysUp::is_closed(now, link)) link.may_ask_at = std::max(link.may_ask_at, now + closed_way_gap / 2);
 }
 
+void Errands::doubt_parent(Instant now, std::span<LinkState> links) {
+    if (links.empty() || !seems_to_lead_up(now, links.front()) ||
+        now < links.front().succeeded_at() + 2 * other_way_gap)
+        return;
+    if (!std::exchange(links.front().is_doubted, true)) reconsider();
+}
+
 Instant Errands::due_at(Instant now, const LinkState& link) const {
     Instant due = link.needs_clock && !asks_in_appointment(link) ? clocks_.ask_at(now, link, false) : never;
     // Also where it has an appointment, whose ends may be on different channels.
     if (link.needs_clock) due = std::min(due, link.retry_at());
     if (WaysUp::is_closed(now, link)) due = std::min(due, link.news_at + closed_way_gap);
+    if (link.is_doubted && !link.is_broken()) due = now;
     return std::max(due, link.may_ask_at);
 }
 
@@ -116,8 +141,10 @@ void Errands::offer(Instant now, LinkState& link, const Load& load) {
 void Errands::choose(Instant now, std::span<LinkState> links, const ParcelQueue& waiting) {
     std::ranges::fill(chosen_, std::nullopt);
     choose_at_ = never;
+    const Instant others_due = other_ways_due(now, links);
     for (LinkState& link : links) {
-        const Instant due = due_at(now, link);
+        const Instant due =
+            std::min(due_at(now, link), seems_to_lead_up(now, link) ? std::max(others_due, link.may_ask_at) : never);
         if (due <= now || probes(&link)) offer(now, link, {});
         if (due > now) choose_at_ = std::min(choose_at_, due);
         if ((link.is_broken() && !link.goes_down()) || link.plan.use == Link::Use::rescue) continue;

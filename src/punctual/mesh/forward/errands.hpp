@@ -35,6 +35,8 @@ public:
     /// Whether the slot's frame should ask for its receiver's clock.
     [[nodiscard]] bool should_ask(Instant now, const Slot& slot, bool has_messages) const;
     static void on_try(Instant now, LinkState& link);
+    /// As in `PlanRunner`.
+    void doubt_parent(Instant now, std::span<LinkState> links);
     /// An errand's own frame has ended. Probes have a ration of their own, and can't wait.
     void on_ended(Instant now, bool delivered) { backoff_.on_try(now, delivered); }
     [[nodiscard]] Instant next_wakeup() const { return std::min(choose_at_, probe_at_); }

@@ -30,6 +30,8 @@ public:
 
     void submit(Instant now, const Message& message, Address from);
     bool carry(Instant now, const Parcel& parcel);
+    /// As in `PlanRunner`.
+    void doubt_parent(Instant now) { errands_.doubt_parent(now, links_); }
     /// A data frame has come, which the radio is now acknowledging.
     void on_received(std::size_t radio, const Reception& reception, bool asks_clock);
     void on_answer(const Reception& reception);

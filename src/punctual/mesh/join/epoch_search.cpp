@@ -14,12 +14,16 @@ constexpr int orphan_life = 12;
 constexpr int stale_after = 2;
 /// The same for two, which is rare enough on a working plan for a search to be worth its pause.
 constexpr int lost_after = 4;
+/// In beacon periods. A rescue link that works has brought a newer stamp by then.
+constexpr int dead_end_after = 2;
 /// In cycles. A device that is cut off for less may still be rescued by its plan.
 constexpr int cut_off_patience = 30;
 /// In cycles: a stranded device opens its windows within this time of having a way up again.
 constexpr int stranded_check_gap = 4;
 /// In cycles, between the sweeps of all the nodes in earshot that have a time.
 constexpr int least_sweep_gap = 15;
+/// In cycles, between the sweeps of a device that gets nothing through, however many others sweep.
+constexpr int own_sweep_gap = 150;
 /// In cycles: a searcher that is not calling stays this long on a channel.
 constexpr int resting_stay = 16;
 
@@ -59,6 +63,14 @@ bool EpochSearch::is_cut_off(Instant now) const {
 /// Whoever finds an epoch announces it. In a crowd, the calls and answers of all would keep every link broken.
 bool EpochSearch::others_search(Instant now) const {
     return state_.sweeps_heard.at(now) * to_ms(least_sweep_gap * state_.timing.cycle()) > 1;
+}
+
+void EpochSearch::sweep(Instant now) {
+    // The others may all be out of earshot of the one neighbour that has a way up.
+    const bool is_overdue = now >= swept_at_ + scaled(own_sweep_gap * state_.timing.cycle(), state_.caution());
+    if (caller_.is_sweeping() || candidate_ || (others_search(now) && !is_overdue)) return;
+    swept_at_ = now;
+    caller_.sweep(now);
 }
 
 Instant EpochSearch::stale_at() const {
@@ -220,7 +232,18 @@ Instant EpochSearch::run_sweeps(Instant now) {
     return std::min(due, sweeps_.until());
 }
 
+void EpochSearch::check_way_up(Instant now) {
+    if (!state_.synced) return;
+    if (keeper_.parent_is_silent() && now >= stale_at()) state_.runner.doubt_parent(now);
+    // Orphans of one parent may take each other for rescuers, and their links then seem to work.
+    const Instant since = state_.runner.parentless_since();
+    if (since <= now - scaled(dead_end_after * Timetable::beacon_period(state_.timing), state_.caution()) &&
+        state_.synced->stamp <= stamp_at(state_.network(since), state_.timing))
+        state_.runner.mark_dead_end();
+}
+
 Instant EpochSearch::run(Instant now) {
+    check_way_up(now);
     // Its neighbours may have no time, or a dead one.
     if (!caller_.is_sweeping() && std::exchange(owes_announcement_, false))
         beacons_.announce(now, !pasts_.empty() && state_.synced && !state_.is_surveying(now));

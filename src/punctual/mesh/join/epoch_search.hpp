@@ -16,6 +16,8 @@ public:
     /// For a beacon that is not of the device's epoch. True if it has taken that one's time.
     bool on_beacon(Instant now, const HeardBeacon& heard);
     Instant run(Instant now);
+    /// As `Joining::search`.
+    void sweep(Instant now);
     /// Where it listens between calls, if not on its home channel.
     [[nodiscard]] std::optional<Channel> channel(Instant now) const;
 
@@ -46,6 +48,7 @@ private:
     [[nodiscard]] bool is_stranded(Instant now) const;
     [[nodiscard]] bool may_leave_for(Instant now, Address sender, const Beacon& beacon) const;
     void adopt(Instant now, const HeardBeacon& heard);
+    void check_way_up(Instant now);
     Instant run_candidate(Instant now);
     /// For a device whose epoch still seems alive.
     Instant run_doubts(Instant now);
@@ -59,6 +62,7 @@ private:
     std::optional<Candidate> candidate_;
     Few<Past, 4> pasts_;
     bool owes_announcement_ = false;
+    Instant swept_at_ = Instant::min();  ///< By `sweep`.
     Backoff sweeps_;
     Backoff doubts_;
     Backoff stranger_probes_;

@@ -7,6 +7,8 @@ namespace {
 constexpr int orphan_patience = 7;
 /// Of a stamp: two minutes.
 constexpr Stamp most_age = 256;
+/// In cycles. By then, the neighbours that one fault has cut off have all noticed it.
+constexpr int time_to_notice = 120;
 /// Keeps the draws apart from those of the node's other parts.
 constexpr std::uint64_t random_stream = 0x6a6f696e;
 
@@ -80,6 +82,12 @@ Instant JoinState::orphaned_at() const {
     const Stamp age = std::clamp<Stamp>(stamp_at(network(synced->stamp_rose_at), timing) - synced->stamp, 0, most_age);
     return synced->stamp_rose_at + orphan_patience * Timetable::beacon_period(timing) +
            age * stamp_cycles * timing.cycle() / 2;
+}
+
+std::optional<Stamp> JoinState::last_doubtful_stamp() const {
+    const Instant since = std::min(runner.wayless_since(), runner.parentless_since());
+    if (since == never) return std::nullopt;
+    return stamp_at(network(since + time_to_notice * timing.cycle()), timing);
 }
 
 Rank JoinState::rank(Instant now) const {

@@ -49,6 +49,8 @@ struct JoinState {
     [[nodiscard]] Duration tolerance(Instant now) const;
     /// From then on a device takes it that it has no way to a gateway, unless a newer stamp comes.
     [[nodiscard]] Instant orphaned_at() const;
+    /// If the device's plan leads nowhere: a later stamp than this has come round whatever broke the plan.
+    [[nodiscard]] std::optional<Stamp> last_doubtful_stamp() const;
 
     /// Stretches the waits before a node contends. A crowd's links break together, and it can't all react at once.
     [[nodiscard]] double caution() const { return std::max(1.0, crowd / harmless_crowd); }

@@ -19,6 +19,8 @@ namespace {
 constexpr double loud_db = 6;
 /// A gateway has more neighbours than a device, so more of their answers collide.
 constexpr int late_gateway_sweeps = 2;
+/// A relay misses about every other call.
+constexpr int fresh_sweeps = 4;
 /// In cycles: a gateway that restarts has its plan from its peers by then, and needs no survey.
 constexpr int late_gateway_wait = 8;
 
@@ -66,6 +68,9 @@ public:
         std::visit(Overloaded{[&](const Beacon& beacon) { on_beacon(now, radio, reception, beacon); },
                               [&](const Call& call) {
                                   if (state.synced) beacons.on_call(now, radio, reception, call);
+                                  // A parent calls all when it has lost its own way.
+                                  if (frame.destination == broadcast && frame.source == state.parent())
+                                      state.runner.doubt_parent(now);
                                   if (call.answer_on && may_probe_unasked(now)) listener_.on_probed(now);
                                   if (frame.destination == state.self && !call.answer_on)
                                       notices.on_call(now, frame.source);
@@ -99,6 +104,18 @@ public:
         prober_.begin(now);
         noise.scan(now);
     }
+
+    void start_afresh(Instant now) {
+        state.lost.outlast_plan();
+        state.runner.abandon(now);
+        state.tables.front() = NeighbourTable(state.hardware, state.is_gateway);
+        came_late = owes_probes_ = true;
+        late_survey_end = never;
+        caller_.sweep(now, fresh_sweeps);
+        noise.scan(now);
+    }
+
+    void search(Instant now) { search_.sweep(now); }
 
     void run_timed_parts(Instant now) {
         if (now >= timer_) state.lateness.on_wakeup(now - timer_);
@@ -191,6 +208,11 @@ private:
                             !beacon.answers;
         state.tables[radio].on_beacon(reception, beacon, is_due || (heard.is_answer && caller_.is_probing()),
                                       heard.is_answer);
+
+        // Neighbours that are cut off together would vouch for each other's ranks, and their parcels would go in
+        // circles.
+        if (const std::optional<Stamp> doubtful = state.last_doubtful_stamp(); doubtful && beacon.stamp > *doubtful)
+            state.tables[radio].forget_ranks_until(*doubtful);
 
         // Answers come in runs on one channel, and to all radios at once, so one lucky channel would count many times.
         if (!beacon.answers) cell.on_beacon(reception);
@@ -328,8 +350,20 @@ std::vector<RadioSurvey> Joining::survey(Instant /*now*/) const {
     return radios;
 }
 
+RadioSurvey Joining::ways_up(Instant now, Instant since) const {
+    RadioSurvey radio = survey(now).front();
+    std::erase_if(radio.heard, [&](const HeardLink& link) {
+        const Neighbour& neighbour = *logic_->state.tables.front().find(link.from);
+        return neighbour.heard_at < since || neighbour.rank >= unserved_rank;
+    });
+    return radio;
+}
+
 bool Joining::hears_a_plan() const { return logic_->state.synced && logic_->state.synced->hears_a_plan; }
 void Joining::survey_late(Instant now) { logic_->survey_late(now); }
+void Joining::start_afresh(Instant now) { logic_->start_afresh(now); }
+void Joining::search(Instant now) { logic_->search(now); }
+double Joining::caution() const { return logic_->state.caution(); }
 Instant Joining::noise_changed_at() const { return logic_->noise.changed_at(); }
 const LinkLosses& Joining::losses() const { return logic_->state.lost.losses(); }
 Instant Joining::losses_changed_at() const { return logic_->state.lost.changed_at(); }

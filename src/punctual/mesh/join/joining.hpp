@@ -75,6 +75,14 @@ public:
     /// A node that has no plan measures its links and the noise. That takes a few seconds, in which
     /// `surveyed_at` is unknown again.
     void survey_late(Instant now);
+    /// The same for a device whose neighbours may all have changed. It drops its plan, and what it has measured.
+    void start_afresh(Instant now);
+    /// A device calls all its neighbours. While others are doing so, it does that only now and then.
+    void search(Instant now);
+    /// A device's survey, with only the neighbours whose beacons have shown a way to a serving gateway since then.
+    [[nodiscard]] RadioSurvey ways_up(Instant now, Instant since) const;
+    /// By how much a crowd stretches the waits before the node contends. At least 1.
+    [[nodiscard]] double caution() const;
     /// When the noise in the survey last changed.
     [[nodiscard]] Instant noise_changed_at() const;
     [[nodiscard]] const LinkLosses& losses() const;

@@ -60,10 +60,12 @@ Instant LostLinks::run(Instant now, const PlanRunner& runner, const NeighbourTab
         evidence.calls_left = 0;
         evidence.failed_at = now;
     }
+    const NodePlan* plan = runner.active();
+    outlasts_plan_ &= plan == nullptr;
     for (std::size_t place = losses_.size(); place-- > 0;) {
         LinkLoss& loss = losses_[place];
         const bool has_ended = evidence_[place].failed_at != now && std::exchange(loss.is_used, false);
-        if (runner.active() == nullptr || (has_ended && is_used(*runner.active(), loss.neighbour))) forget(now, place);
+        if (plan == nullptr ? !outlasts_plan_ : has_ended && is_used(*plan, loss.neighbour)) forget(now, place);
     }
     return due;
 }

@@ -13,6 +13,8 @@ public:
     /// Call it after every event. Returns when to call it at the latest. `caution` is as in `JoinState`.
     Instant run(Instant now, const PlanRunner& runner, const NeighbourTable& table, double caution);
     void on_beacon(Instant now, const Reception& reception, bool is_answer);
+    /// The node drops its plan because of these losses, and goes on watching them. They otherwise end with the plan.
+    void outlast_plan() { outlasts_plan_ = true; }
     /// A neighbour to call, since its link seems to have mended.
     std::optional<Address> take_call();
 
@@ -35,6 +37,7 @@ private:
     LinkLosses losses_;  ///< Oldest first.
     Few<Evidence, LinkLosses::static_capacity> evidence_;
     Instant changed_at_ = Instant::min();
+    bool outlasts_plan_ = false;
 };
 
 }  // namespace punctual::mesh

@@ -103,7 +103,9 @@ void NeighbourTable::on_beacon(const Reception& reception, const Beacon& beacon,
     heard.mean_dbm += (dbm - heard.mean_dbm) / static_cast<float>(heard.heard);
     heard.cost = static_cast<Rank>(perfect_hop * tries_at(heard.cautious_dbm()));
     if (dbm >= hardware_.sensitivity_dbm + frame_margin_db) heard.heard_well_at = reception.started_at;
+    heard.heard_at = reception.started_at;
     heard.rank = beacon.rank;
+    heard.stamp = beacon.stamp;
     heard.gateway = beacon.gateway;
     heard.is_current = true;
     heard.has_plan = !beacon.statement.empty();
@@ -148,6 +150,13 @@ void NeighbourTable::find_best() {
     const auto best = std::ranges::min_element(neighbours_, {}, &Neighbour::way);
     best_.reset();
     if (best != neighbours_.end() && best->way() < no_rank) best_ = best - neighbours_.begin();
+}
+
+void NeighbourTable::forget_ranks_until(Stamp stamp) {
+    for (Neighbour& neighbour : neighbours_) {
+        if (neighbour.stamp <= stamp) neighbour.rank = no_rank;
+    }
+    find_best();
 }
 
 void NeighbourTable::on_rank(Address neighbour, Rank rank) {

@@ -11,6 +11,7 @@ namespace punctual::mesh {
 struct Neighbour {
     Address address{};
     Rank rank = no_rank;
+    Stamp stamp = 0;          ///< Of its last beacon.
     Rank cost = perfect_hop;  ///< Of the hop to it.
     std::optional<GatewayRadios> gateway;
     bool is_current = false;  ///< Heard in this epoch.
@@ -20,6 +21,7 @@ struct Neighbour {
     std::uint8_t silences = 0;  ///< Frames in a row that it has not answered.
     std::uint16_t heard = 0;
     float mean_dbm = 0;
+    Instant heard_at = Instant::min();
     Instant heard_well_at = Instant::min();  ///< Its last beacon that was strong enough for a frame.
     float trouble = 0;                       ///< Recent frames that did not get through to it. It fades.
     float queued = 0;                        ///< Its parcels, as it last told. This fades too.
@@ -49,6 +51,8 @@ public:
     /// Forgets the ranks and the misses, and keeps the signals.
     void begin_epoch();
 
+    /// Neighbours have no rank until their next beacons, unless their last ones had a later stamp.
+    void forget_ranks_until(Stamp stamp);
     void on_rank(Address neighbour, Rank rank);
     void on_answer(Address neighbour);
     void on_silence(Address neighbour);

@@ -171,6 +171,7 @@ std::optional<ParcelRelay::Hop> ParcelRelay::choose_way_up(Instant now, bool goe
                    return link.neighbour == neighbour && link.use == Link::Use::down;
                });
     };
+    const std::optional<Stamp> doubtful = state_.last_doubtful_stamp();
     std::optional<Hop> best;
     float least_cost = INFINITY;
     for (Neighbour& neighbour : table.all()) {
@@ -192,8 +193,9 @@ std::optional<ParcelRelay::Hop> ParcelRelay::choose_way_up(Instant now, bool goe
         if (!neighbour.has_plan && !neighbour.gateway && state_.network(now) >= state_.synced->timetable.setup_end())
             cost += for_no_plan;
         if (goes_round && is_peer) cost -= 2 * for_no_plan;
-        // A child would only hand the parcel back.
-        if (is_child(neighbour.address)) cost += for_a_child;
+        // A child would only hand the parcel back, unless it has found a way round the fault.
+        const bool leads_round = doubtful && neighbour.stamp > *doubtful && neighbour.rank < table.rank();
+        if (is_child(neighbour.address) && !leads_round) cost += for_a_child;
         // Under a plan, tries are too far apart for trouble to add up, and too dear to spend on one neighbour.
         if (plan != nullptr) cost += static_cast<float>(neighbour.silences);
         if (plan == nullptr && neighbour.address == stays_with_) cost -= for_a_copy;

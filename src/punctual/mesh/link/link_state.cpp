@@ -108,6 +108,8 @@ void LinkState::on_success(Instant now, Channel channel, float& success, double 
         poor_since_ = never;
     }
     failures_ = 0;
+    succeeded_at_ = now;
+    is_doubted = false;
     failing_since_ = never;
     retry_at_ = never;
 }

@@ -45,6 +45,7 @@ public:
     /// When to find out whether a broken link has mended. The wait grows with each failure.
     [[nodiscard]] Instant retry_at() const { return retry_at_; }
     [[nodiscard]] Instant failing_since() const { return failing_since_; }
+    [[nodiscard]] Instant succeeded_at() const { return succeeded_at_; }
     /// Since when it has been broken, or has failed most of its tries. Otherwise `never`.
     [[nodiscard]] Instant bad_since() const { return std::min(is_broken() ? failing_since_ : never, poor_since_); }
 
@@ -57,6 +58,8 @@ public:
     int false_acks = 0;  ///< Long acknowledgements in a row whose tags were wrong.
 
     Instant distrusted_until = Instant::min();  ///< See `News::damaging`.
+
+    bool is_doubted = false;  ///< It is to be tried, although there is nothing to send.
 
     Instant may_ask_at = Instant::min();  ///< For the neighbour's clock.
     int unanswered_asks = 0;
@@ -86,6 +89,7 @@ private:
     Duration cycle_;
     int failures_ = 0;
     Instant failing_since_ = never;
+    Instant succeeded_at_ = Instant::min();
     float success_ = 1;  ///< Of its recent tries.
     Instant poor_since_ = never;
     Instant retry_at_ = never;

@@ -186,8 +186,12 @@ bool Changeover::is_overtaken(const Change& change, std::size_t devices) const {
     const bool is_cheap = keeps_regions && !change.is_urgent && devices_for_a_gateway(change, devices) <= few_callers;
     const auto has_joined_since = [&](Address device) {
         const Part* part = view_.deployment.find(device);
-        return part != nullptr && part->version > change.edition &&
-               (is_cheap || view_.deployment.find(change.edition, device) == nullptr);
+        if (part == nullptr || part->version <= change.edition) return false;
+        const Part* next = view_.deployment.find(change.edition, device);
+        const auto holding = view_.holdings.find(device);
+        const bool has_started_afresh =
+            holding != view_.holdings.end() && holding->second.empty_at > issued_at(change.edition);
+        return is_cheap || next == nullptr || (has_started_afresh && next->parent != part->parent);
     };
     const auto has_newcomers = [&](const Region& region) {
         return change.ends(region.name) && std::ranges::any_of(region.members.devices, has_joined_since);

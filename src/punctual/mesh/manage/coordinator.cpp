@@ -22,6 +22,10 @@ constexpr Duration time_to_learn = 1s;
 constexpr int most_false_starts = 2;
 /// Nodes measure and report the noise on new channels in this time, before a plan uses them.
 constexpr Duration time_to_scan = 3s;
+/// An obstacle that passes sooner is not worth two changes of plan.
+constexpr Duration longest_deafness = 5s;
+/// When an outage of all the air ends, a peer may hear this gateway's devices a moment before it does.
+constexpr Duration time_to_hear = 1s;
 
 struct Saved {
     Epoch epoch{};
@@ -41,6 +45,7 @@ Coordinator::Coordinator(Instant now, const RootCarrierPorts& ports, Joining& jo
       joining_(joining),
       runner_(runner),
       send_to_peer_(std::move(send_to_peer)),
+      heard_at_(now),
       review_at_(now) {}
 
 void Coordinator::set_directory(const Directory& directory) {
@@ -123,14 +128,25 @@ void Coordinator::follow_epoch(Instant now) {
                            SurveyCheck(view_.self, view_.hardware, view_.survey), now});
 }
 
+void Coordinator::send_bytes(Address gateway, ByteView bytes) {
+    if (!ways_.via(gateway)) return send_to_peer_(gateway, bytes);
+    pass_on({view_.self, gateway, PeerWays::most_wires, {bytes.begin(), bytes.end()}});
+}
+
+void Coordinator::pass_on(Relayed relayed) {
+    if (relayed.wires_left-- == 0) return;
+    const Address next = ways_.via(relayed.to).value_or(relayed.to);
+    send_to_peer_(next, tagged::encoded(between_gateways::Message{std::move(relayed)}));
+}
+
 void Coordinator::send(Address gateway, decltype(InEpoch::body) body) {
-    send_to_peer_(gateway, tagged::encoded(between_gateways::Message{InEpoch{view_.time.epoch, std::move(body)}}));
+    send_bytes(gateway, tagged::encoded(between_gateways::Message{InEpoch{view_.time.epoch, std::move(body)}}));
 }
 
 void Coordinator::send_to_all(decltype(InEpoch::body) body) {
     const Buffer bytes = tagged::encoded(between_gateways::Message{InEpoch{view_.time.epoch, std::move(body)}});
     for (const auto& [address, peer] : peers_) {
-        if (peer.has_our_knowledge) send_to_peer_(address, bytes);
+        if (peer.has_our_knowledge) send_bytes(address, bytes);
     }
 }
 
@@ -217,10 +233,6 @@ void Coordinator::learn_holding(Instant now, const Report& report, const DeviceR
 void Coordinator::learn(Instant now, const Report& report) {
     std::optional<DeviceReport> contents = decode_report(report.contents, setup_);
     if (!contents || !std::ranges::binary_search(view_.lists.nodes, report.device)) return;
-    if (contents->has_challenge()) {
-        view_.holdings[report.device].merge(
-            {.device = report.device, .challenge = contents->challenge, .challenged_at = report.sent_at});
-    }
     if (contents->purpose == DeviceReport::Purpose::news) {
         // News of a loss that has waited out an outage may be overtaken by that of its end.
         NetworkTime& latest = acting_->news_sent_at[report.device];
@@ -234,19 +246,27 @@ void Coordinator::learn(Instant now, const Report& report) {
     acting_->false_start.on_report(now, report.device,
                                    is_remembered ? DeviceReport::Purpose::survey : contents->purpose);
     acting_->dispatcher.on_report(now, report.device, *contents);
+    if (contents->has_challenge()) {
+        view_.holdings[report.device].merge(
+            {.device = report.device, .challenge = contents->challenge, .challenged_at = report.sent_at});
+    }
     const bool is_ask = contents->purpose == DeviceReport::Purpose::ask;
+    const bool is_plea = contents->purpose == DeviceReport::Purpose::plea;
     const bool is_survey = contents->purpose == DeviceReport::Purpose::survey;
     if (contents->noise || !contents->links.empty())
-        view_.survey.add({report.device, 0, contents->noise, contents->links}, !is_ask);
+        view_.survey.add({report.device, 0, contents->noise, contents->links}, !is_ask && !is_plea);
     log_.on_report(report.device, report.sent_at, *contents);
-    is_survey ? view_.survey.on_surveyed(report.device) : learn_holding(now, report, *contents);
-    if (is_ask && acting_->dispatcher.awaits_survey(report.device)) request_survey(now, report.device);
+    if (is_survey) view_.survey.on_surveyed(report.device);
+    // A device that surveys although it has a part has dropped that.
+    if (is_survey ? view_.is_current(report.device) : !is_plea) learn_holding(now, report, *contents);
+    request_survey(now, report.device, *contents);
 }
 
-void Coordinator::request_survey(Instant now, Address device) {
-    const std::vector<Address> way = way_to_newcomer(now, view_, device);
+void Coordinator::request_survey(Instant now, Address device, const DeviceReport& report) {
+    const std::vector<Address> way = acting_->dispatcher.take_request(now, device, report);
+    if (way.empty() || way.back() != view_.self) return;
     const std::optional<ParcelKey> key = view_.key_of(device);
-    if (!key || way.empty() || way.back() != view_.self) return;
+    if (!key) return;
     Parcel parcel{
         .direction = Direction::down, .device = device, .route = {way.begin(), way.end() - 1}, .is_for_planless = true};
     key->seal(view_.time.mapping.to_network(now), encode_contents(SurveyRequest{}), parcel);
@@ -267,6 +287,19 @@ void Coordinator::on_parcel(Instant now, const Parcel& parcel) {
     learn(now, report);
 }
 
+void Coordinator::on_heard(Instant now, Address sender) {
+    if (std::ranges::binary_search(view_.lists.gateways, sender)) return;
+    heard_at_ = now;
+    deaf_at_ = never;
+}
+
+/// Silence alone shows nothing, since the devices may be off. But this one is on, and has to reach another gateway.
+void Coordinator::check_hearing(Instant now, const Report& through_a_peer) {
+    if (now < heard_at_ + longest_deafness) return;
+    const std::vector<Address> way = view_.way_in_force(now, through_a_peer.device);
+    if (!way.empty() && way.back() == view_.self) deaf_at_ = std::min(deaf_at_, now + time_to_hear);
+}
+
 void Coordinator::on_traffic(Instant now, std::size_t body_bytes) {
     if (acting_) acting_->courier.on_traffic(now, body_bytes);
 }
@@ -280,17 +313,40 @@ void Coordinator::send_grant(Instant now, const Grant& grant) {
 }
 
 void Coordinator::on_peer_link(Instant now, Address gateway, bool up) {
-    up ? void(peers_[gateway] = {}) : void(peers_.erase(gateway));
+    if (ways_.via(gateway)) return void(peers_[gateway].is_linked = up);
+    up ? void(peers_[gateway] = {.is_linked = true}) : void(peers_.erase(gateway));
     if (acting_) acting_->dispatcher.on_gateways(now);
     review_at_ = now;
+}
+
+void Coordinator::follow_wires(Instant now) {
+    for (const Address gateway : ways_.review(now, view_.lists.gateways, longest_silence)) {
+        // What was sent by the old way may be lost, as when a link goes down.
+        Peer& peer = peers_[gateway];
+        peer.has_our_knowledge = false;
+        if (!peer.is_linked && !ways_.via(gateway)) peers_.erase(gateway);
+        if (acting_) acting_->dispatcher.on_gateways(now);
+    }
+    // No link's end tells that a way round has lost messages.
+    for (auto& [address, peer] : peers_) peer.has_our_knowledge &= is_with_us(now, peer) || !ways_.via(address);
 }
 
 void Coordinator::on_peer(Instant now, Address gateway, ByteView bytes) {
     follow_epoch(now);
     std::optional<between_gateways::Message> message = tagged::decode<between_gateways::Message>(bytes);
+    if (!message) return;
+    if (const auto* status = std::get_if<Status>(&*message)) ways_.on_status(now, gateway, status->unheard);
+    auto* relayed = std::get_if<Relayed>(&*message);
+    if (relayed == nullptr) return on_message(now, gateway, std::move(*message));
+    if (relayed->to != view_.self) return pass_on(std::move(*relayed));
+    if (auto inner = tagged::decode<between_gateways::Message>(relayed->message))
+        on_message(now, relayed->from, std::move(*inner));
+}
+
+void Coordinator::on_message(Instant now, Address gateway, between_gateways::Message message) {
     const auto peer = peers_.find(gateway);
-    if (!message || peer == peers_.end()) return;
-    if (const auto* status = std::get_if<Status>(&*message)) {
+    if (peer == peers_.end() || std::holds_alternative<Relayed>(message)) return;
+    if (const auto* status = std::get_if<Status>(&message)) {
         if (status->epoch != peer->second.status.epoch) peer->second.has_our_knowledge = false;
         if (std::exchange(peer->second.status, *status) != *status) review_at_ = now;
         peer->second.heard_at = now;
@@ -299,13 +355,16 @@ void Coordinator::on_peer(Instant now, Address gateway, ByteView bytes) {
             ready_at_[gateway] = {*ready, now};
         return;
     }
-    auto& [epoch, body] = std::get<InEpoch>(*message);
+    auto& [epoch, body] = std::get<InEpoch>(message);
     if (!acting_ || epoch != view_.time.epoch) return;
     std::visit(Overloaded{[&](const Knowledge& knowledge) {
                               peer->second.gave_its_knowledge |= knowledge.is_last;
                               learn(now, knowledge);
                           },
-                          [&](const Report& report) { learn(now, report); },
+                          [&](const Report& report) {
+                              check_hearing(now, report);
+                              learn(now, report);
+                          },
                           [&](Order& order) { fulfil_order(gateway, order.ticket, std::move(order.order)); },
                           [&](const Plans& plans) { acting_->dispatcher.on_plans(now, plans.ticket, plans.plans); }},
                body);
@@ -330,15 +389,18 @@ void Coordinator::follow_tuning(Instant now) {
 }
 
 void Coordinator::tell_status(Instant now) {
-    Status own;
+    follow_wires(now);
+    // Only two gateways together can plan.
+    if (ready_at_.size() - ready_at_.count(view_.self) < 2) deaf_at_ = never;
+    Status own{.unheard = ways_.unheard()};
     if (acting_) own.epoch = view_.time.epoch;
-    if (acting_ && group_ && serving_ && (acting_->surveyed || is_planned_for()))
+    if (acting_ && group_ && serving_ && now < deaf_at_ && (acting_->surveyed || is_planned_for()))
         own.ready = {view_.self, *group_, static_cast<std::uint8_t>(radios_)};
     if (own.ready) ready_at_[view_.self] = {*own.ready, now};
     for (auto& [address, peer] : peers_) {
         if (std::exchange(peer.told, own) != own || now >= peer.told_at + status_gap) {
             peer.told_at = now;
-            send_to_peer_(address, tagged::encoded(between_gateways::Message{own}));
+            send_bytes(address, tagged::encoded(between_gateways::Message{own}));
         }
         if (!is_with_us(now, peer) || std::exchange(peer.has_our_knowledge, true)) continue;
         for (Knowledge& knowledge : all_knowledge()) send(address, std::move(knowledge));

@@ -8,6 +8,7 @@
 #include "punctual/mesh/manage/dispatcher.hpp"
 #include "punctual/mesh/manage/false_start.hpp"
 #include "punctual/mesh/manage/link_page.hpp"
+#include "punctual/mesh/manage/peer_ways.hpp"
 #include "punctual/mesh/manage/stored_survey.hpp"
 #include "punctual/mesh/manage/survey_check.hpp"
 #include "punctual/mesh/manage/surveyor.hpp"
@@ -20,10 +21,11 @@ namespace between_gateways {
 /// Sent after each change, and twenty times a second, since a link does not show that its far end has stopped.
 struct Status {
     std::optional<Epoch> epoch;
-    std::optional<PlannedGateway> ready;  ///< Only if it serves, and its own links are known.
+    std::optional<PlannedGateway> ready;     ///< Only if it serves, and its own links are known.
+    std::vector<PeerWays::Unheard> unheard;  ///< A change of these waits for the next status.
 
-    static auto fields(auto& self) { return std::tie(self.epoch, self.ready); }
-    bool operator==(const Status&) const = default;
+    static auto fields(auto& self) { return std::tie(self.epoch, self.ready, self.unheard); }
+    bool operator==(const Status& other) const { return epoch == other.epoch && ready == other.ready; }
 };
 
 /// Any part of what the sender knows.
@@ -73,7 +75,17 @@ struct InEpoch {
     static auto fields(auto& self) { return std::tie(self.epoch, self.body); }
 };
 
-using Message = std::variant<Status, InEpoch>;
+/// One of the messages above, on its way round a cut wire.
+struct Relayed {
+    Address from{};
+    Address to{};
+    std::uint8_t wires_left = 0;
+    Buffer message;
+
+    static auto fields(auto& self) { return std::tie(self.from, self.to, self.wires_left, self.message); }
+};
+
+using Message = std::variant<Status, InEpoch, Relayed>;
 
 }  // namespace between_gateways
 
@@ -95,6 +107,8 @@ public:
     void go_on_air(RadioGroup group) { group_ = group; }
     void set_serving(bool serving) { serving_ = serving; }
     void on_parcel(Instant now, const Parcel& parcel);
+    /// Call it for every frame.
+    void on_heard(Instant now, Address sender);
     /// As in `Courier`.
     void on_traffic(Instant now, std::size_t body_bytes);
     void send_grant(Instant now, const Grant& grant);
@@ -115,6 +129,7 @@ private:
         between_gateways::Status status;
         bool has_our_knowledge = false;
         bool gave_its_knowledge = false;
+        bool is_linked = false;
     };
     /// All that is begun anew with each epoch.
     struct Acting {
@@ -137,9 +152,14 @@ private:
     void tell_status(Instant now);
     /// False if the survey is to be taken again.
     bool keeps_survey(Instant now);
-    void request_survey(Instant now, Address device);
+    void request_survey(Instant now, Address device, const DeviceReport& report);
     void report_own_news(Instant now);
     void check_survey(Instant now);
+    void check_hearing(Instant now, const between_gateways::Report& through_a_peer);
+    void follow_wires(Instant now);
+    void on_message(Instant now, Address gateway, between_gateways::Message message);
+    void send_bytes(Address gateway, ByteView bytes);
+    void pass_on(between_gateways::Relayed relayed);
     void send(Address gateway, decltype(between_gateways::InEpoch::body) body);
     void send_to_all(decltype(between_gateways::InEpoch::body) body);
     [[nodiscard]] std::vector<between_gateways::Knowledge> all_knowledge() const;
@@ -162,7 +182,10 @@ private:
     SendToPeer send_to_peer_;
     std::optional<RadioGroup> group_;
     bool serving_ = false;
-    std::map<Address, Peer> peers_;
+    Instant heard_at_;               ///< Of a device's last frame.
+    Instant deaf_at_ = never;        ///< From then on it is not ready, and the others take its cell as if it were dead.
+    std::map<Address, Peer> peers_;  ///< Those with a link, or a way round.
+    PeerWays ways_{view_.self};
     /// When each gateway last said that it is ready. That outlasts a link, so a quick restart changes no plan.
     std::map<Address, std::pair<PlannedGateway, Instant>> ready_at_;
     std::optional<Acting> acting_;

@@ -172,6 +172,11 @@ std::vector<Dispatcher::Job> Dispatcher::find_jobs(const std::vector<Repairs::Ne
                                digest(view_.lists.flows_of(devices)) != region.flows_digest ||
                                region.channels != view_.hardware.channels);
         job.work = outdated || need.whole_plan ? Work::replace : need.patch ? Work::extend : Work::none;
+        for (const Repairs::Need& other : needs) {
+            for (const Address leaver : other.newcomers) {
+                if (std::erase(devices, leaver) > 0) job.work = std::max(job.work, Work::extend);
+            }
+        }
         joined_since_drawn_.insert(need.newcomers.begin(), need.newcomers.end());
         for (const Address newcomer : need.newcomers)
             devices.insert(std::ranges::lower_bound(devices, newcomer), newcomer);
@@ -185,7 +190,7 @@ PlanOrder Dispatcher::order_for(Instant now, const Round& round, const Members& 
     PlanOrder order{members, round.lists.flows_of(members.devices), view_.survey.among(members.nodes(), has_reported)};
     order.channels = view_.hardware.channels;
     order.is_first = !round.absent && view_.deployment.layout().regions.empty();
-    repairs_.faults().discount(now, order.survey);
+    repairs_.discount(now, order.survey);
     return order;
 }
 

@@ -41,7 +41,10 @@ public:
     void on_gateways(Instant now);
     void on_report(Instant now, Address node, const DeviceReport& report);
     void on_correction(Instant now, const RadioReport& report) { repairs_.on_correction(now, report); }
-    [[nodiscard]] bool awaits_survey(Address device) const { return repairs_.awaits_survey(device); }
+    /// As in `Repairs`.
+    std::vector<Address> take_request(Instant now, Address device, const DeviceReport& report) {
+        return repairs_.take_request(now, device, report);
+    }
     void on_lists();
     /// As in `Coverage`. While there are any, the gateway that is leaving keeps its cell.
     [[nodiscard]] const std::vector<Address>& stranded() const { return stranded_; }

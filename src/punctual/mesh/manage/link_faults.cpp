@@ -43,10 +43,15 @@ bool LinkFaults::awaits_part(Instant now, Address node) const {
     const Part* part = view_.deployment.find(node);
     if (part == nullptr || !part->parent || !part->assignment.patches || view_.holds(*part)) return false;
     // The patch may have put it where no part can reach it.
-    const NetworkTime issued{static_cast<std::int64_t>(part->version) * 1ms};
-    if (view_.time.mapping.to_network(now) >= issued + change_explains) return false;
+    if (has_ignored_its_part(now, node)) return false;
     const auto heard = heard_at_.find(node);
     return heard != heard_at_.end() && now < heard->second + change_explains;
+}
+
+bool LinkFaults::has_ignored_its_part(Instant now, Address node) const {
+    const Part* part = view_.deployment.find(node);
+    return part != nullptr && part->parent && !view_.holds(*part) &&
+           view_.time.mapping.to_network(now) >= issued_at(part->version) + change_explains;
 }
 
 bool LinkFaults::on_report(Instant now, Address node, const DeviceReport& report) {
@@ -132,21 +137,26 @@ bool LinkFaults::is_confirmed(Instant now, Address node, bool trusts_children) c
     });
 }
 
-void LinkFaults::discount(Instant now, std::vector<RadioReport>& survey) const {
+void LinkFaults::discount(Instant now, std::vector<RadioReport>& survey,
+                          const std::function<bool(Address, Address)>& is_lost_too) const {
     std::set<std::pair<Address, Address>> lost;
     std::multiset<Address> unheard;  ///< Once for each neighbour that has lost it since its last report.
+    std::set<Address> dead;
     for (const auto& [ends, fault] : faults_) {
         if (now >= fault.until) continue;
         lost.insert(std::minmax(ends.first, ends.second));
         const auto heard = heard_at_.find(ends.second);
-        if (!view_.is_ready(ends.second) && (heard == heard_at_.end() || heard->second < fault.since))
+        if (!view_.is_ready(ends.second) && (heard == heard_at_.end() || heard->second < fault.since)) {
             unheard.insert(ends.second);
+            if (now >= fault.since + lasting && has_ignored_its_part(now, ends.second)) dead.insert(ends.second);
+        }
     }
     for (RadioReport& report : survey) {
         for (LinkReport& link : report.links) {
             link.delivery = std::min(
                 {link.delivery, most_delivery(unheard.count(report.node)), most_delivery(unheard.count(link.from))});
-            if (lost.contains(std::minmax(report.node, link.from)))
+            if (lost.contains(std::minmax(report.node, link.from)) || is_lost_too(report.node, link.from) ||
+                dead.contains(report.node) || dead.contains(link.from))
                 link.delivery = std::min(link.delivery, lost_delivery);
         }
     }

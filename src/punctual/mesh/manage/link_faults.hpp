@@ -22,8 +22,10 @@ public:
     /// A plan that is being made for these sorted nodes allows for their faults as they stand.
     void on_planned(Instant now, std::span<const Address> nodes, Allowance allowance);
 
-    /// Makes the faults show in a survey. The links stay usable, since a poor one is better than none.
-    void discount(Instant now, std::vector<RadioReport>& survey) const;
+    /// Makes the faults show in a survey, and other losses too. The links stay usable, since a poor one is better than
+    /// none.
+    void discount(Instant now, std::vector<RadioReport>& survey,
+                  const std::function<bool(Address, Address)>& is_lost_too) const;
     /// The faults that have lasted, or have ended, since the last whole plan: who reported each, and since when.
     [[nodiscard]] std::vector<std::pair<Address, Instant>> changes(
         Instant now, const std::function<bool(Address)>& plans_are_cheap) const;
@@ -44,6 +46,7 @@ private:
     };
 
     [[nodiscard]] bool awaits_part(Instant now, Address node) const;
+    [[nodiscard]] bool has_ignored_its_part(Instant now, Address node) const;
     [[nodiscard]] bool is_changing_plans(Instant now, Address node) const;
 
     const PlantView& view_;

@@ -19,6 +19,11 @@ constexpr int confirm_gap = 15;
 constexpr int check_in_wait = 120;
 /// In cycles. A request that comes sooner after a survey began has crossed its report.
 constexpr int survey_gap = 120;
+/// In cycles: 8 s. Patches and standby plans have mostly come by then, and cost less air than a new survey.
+constexpr int plea_wait = 240;
+/// In cycles. The gap between pleas is about two seconds, and doubles after every third up to eight.
+constexpr int plea_gap = 60;
+constexpr int most_plea_doublings = 2;
 /// Parts of which some pieces have come.
 constexpr std::size_t most_incomplete = 2;
 
@@ -46,7 +51,7 @@ void Member::show_key(Instant now) {
     confirm_at_ = now;
 }
 
-Member::News Member::open(Instant now, const SharedTime& time, const Parcel& parcel) {
+Member::News Member::open(Instant now, const SharedTime& time, const Parcel& parcel, bool is_wayless) {
     if (parcel.direction != Direction::down || parcel.device != self_) return {};
     const NetworkTime network_now = time.mapping.to_network(now);
     if (!keeper_.take_notice(network_now.time_since_epoch() / Timing(hardware_).cycle(), parcel)) {
@@ -58,13 +63,17 @@ Member::News Member::open(Instant now, const SharedTime& time, const Parcel& par
         if (!contents) return {};
         if (const auto* grant = std::get_if<Grant>(&*contents)) return take_grant(opened->sent_at, *grant);
         if (std::holds_alternative<SurveyRequest>(*contents)) {
-            return begin_survey(now) ? News(SurveyRequest{}) : News();
+            const bool is_lost = searches_ > 0 && (is_wayless || asking_since_ != never);
+            if (is_lost) keeper_.forget_parts();
+            const bool begins = begin_survey(now);
+            return is_lost ? News(FreshStart{}) : begins ? News(SurveyRequest{}) : News();
         }
         take_piece(now, opened->sent_at, std::get<PlanPiece>(*contents), former ? *former : key_);
     }
     std::optional<Assignment> assignment = keeper_.take_assignment();
     if (!assignment) return {};
     asks_ = 0;
+    asking_since_ = never;
     ask_at_ = now;
     return std::move(*assignment);
 }
@@ -74,7 +83,8 @@ bool Member::begin_survey(Instant now) {
         now < survey_began_at_ + survey_gap * Timing(hardware_).cycle())
         return false;
     surveyor_.owe_survey();
-    asks_ = 0;
+    asks_ = searches_ = 0;
+    asking_since_ = never;
     survey_began_at_ = ask_at_ = now;
     return true;
 }
@@ -145,6 +155,44 @@ Instant Member::check_in_due(const Situation& situation) const {
     return std::max(situation.wayless_since + first_check_in_wait_, check_in_at_);
 }
 
+Instant Member::lost_since(const Situation& situation) const {
+    if (!keeper_.running()) return asking_since_;
+    // A rescue link that seems to work may lead in a circle. If it did work, a patch would have come.
+    const Instant unrescued = situation.parentless_since != never
+                                  ? situation.parentless_since + plea_wait * Timing(hardware_).cycle()
+                                  : never;
+    return std::min({asking_since_, situation.wayless_since, unrescued});
+}
+
+Instant Member::plea_due(const Situation& situation) const {
+    const Instant since = lost_since(situation);
+    if (since == never || surveyor_.is_sending_survey()) return never;
+    return std::max(since + scaled(plea_wait * Timing(hardware_).cycle(), situation.findings.caution), search_at_);
+}
+
+std::optional<Parcel> Member::plead(Instant now, const Situation& situation,
+                                    const std::function<RadioSurvey(Instant)>& heard_since) {
+    const Instant since = lost_since(situation);
+    if (searched_at_ < since) searches_ = 0;
+    const RadioSurvey survey = heard_since(std::max(since, std::exchange(searched_at_, now)));
+    // The answer comes through a neighbour that the plea names, so each names others than the last.
+    if (next_link_to_plead_ >= survey.heard.size() || searches_ == 0) next_link_to_plead_ = 0;
+    const int cycles = plea_gap << std::min(searches_++ / 3, most_plea_doublings);
+    const Duration gap = scaled(cycles * Timing(hardware_).cycle(), situation.findings.caution);
+    search_at_ = now + random_.between(gap, gap * 3 / 2);
+    if (survey.heard.empty()) return std::nullopt;
+    DeviceReport report{.purpose = DeviceReport::Purpose::plea};
+    surveyor_.follow(now, situation.time);
+    next_link_to_plead_ = surveyor_.fill(report, survey, next_link_to_plead_, small_parcel_bytes);
+    return seal(now, situation.time, report, searches_ % 3 == 0);
+}
+
+Parcel Member::seal(Instant now, const SharedTime& time, const DeviceReport& report, bool goes_round) const {
+    Parcel parcel{.device = self_, .goes_round = goes_round};
+    key_.seal(time.mapping.to_network(now), encode_contents(report, hardware_), parcel);
+    return parcel;
+}
+
 Instant Member::next_due(const Situation& situation) const {
     const Instant reply_at = std::min(confirm_at_, keeper_.has_parcel() ? pass_on_at_ : never);
     return std::min({surveyed_ ? ask_due(situation) : situation.findings.surveyed_at, reply_at, check_in_due(situation),
@@ -182,10 +230,9 @@ std::optional<Parcel> Member::poll(Instant now, const Situation& situation, cons
             report->held = keeper_.running() ? keeper_.running() : keeper_.latest();
     }
     if (report->has_challenge()) report->challenge = challenge_;
-    const bool is_unanswered = report->purpose == DeviceReport::Purpose::ask && asks_ > 2;
-    Parcel parcel{.device = self_, .goes_round = is_unanswered && asks_ % 2 == 1};
-    key_.seal(situation.time.mapping.to_network(now), encode_contents(*report, hardware_), parcel);
-    return parcel;
+    const bool is_ask = report->purpose == DeviceReport::Purpose::ask;
+    if (is_ask && situation.findings.hears_a_plan) asking_since_ = std::min(asking_since_, now);
+    return seal(now, situation.time, *report, is_ask && asks_ > 2 && asks_ % 2 == 1);
 }
 
 }  // namespace punctual::mesh

@@ -21,10 +21,13 @@ public:
     struct Situation {
         SharedTime time;
         Surveyor::Findings findings;
-        Instant wayless_since = never;  ///< As in `PlanRunner`.
+        Instant wayless_since = never;     ///< As in `PlanRunner`.
+        Instant parentless_since = never;  ///< Likewise.
     };
     using Measure = Surveyor::Measure;
-    using News = std::variant<std::monostate, Assignment, Grant, SurveyRequest>;
+    /// The gateways have answered a plea. The device is to drop its plan and its neighbours, and make a new survey.
+    struct FreshStart {};
+    using News = std::variant<std::monostate, Assignment, Grant, SurveyRequest, FreshStart>;
 
     Member(const StationConfig& config, const Key& device_key, Epoch epoch, Challenge challenge);
 
@@ -34,13 +37,19 @@ public:
     void show_key(Instant now);
     /// Whether a parcel has come under the `sealing` key since the last call.
     bool take_own_key_used() { return std::exchange(own_key_used_, false); }
-    /// What is new in a parcel for this device.
-    News open(Instant now, const SharedTime& time, const Parcel& parcel);
+    /// What is new in a parcel for this device. `is_wayless` says that its plan leads nowhere just now, or its parent
+    /// is silent.
+    News open(Instant now, const SharedTime& time, const Parcel& parcel, bool is_wayless = false);
     /// As if a gateway had asked for a survey. False if the device has made one, or needs none.
     bool begin_first_survey(Instant now) { return survey_began_at_ == Instant::min() && begin_survey(now); }
     /// The next parcel, if one is due.
     std::optional<Parcel> poll(Instant now, const Situation& situation, const Measure& measure);
     [[nodiscard]] Instant next_due(const Situation& situation) const;
+    /// When a device that gets nothing through next looks for neighbours, and pleads: see strays.hpp.
+    [[nodiscard]] Instant plea_due(const Situation& situation) const;
+    /// `heard_since` gives the neighbours that have shown a way up since then. Without any, there is no plea.
+    std::optional<Parcel> plead(Instant now, const Situation& situation,
+                                const std::function<RadioSurvey(Instant)>& heard_since);
     /// True once, if the others have gone on to a plan that this device lacks. Its own then only spoils their slots,
     /// and its windows cut off the pieces that it needs.
     bool gives_up_plan(const PlanRunner& runner);
@@ -59,6 +68,9 @@ private:
     void assemble(const PlanPiece& piece, const ParcelKey& key);
     News take_grant(NetworkTime sent_at, const Grant& grant);
     DeviceReport ask(Instant now, const RadioSurvey& survey);
+    [[nodiscard]] Parcel seal(Instant now, const SharedTime& time, const DeviceReport& report, bool goes_round) const;
+    /// Since when its plan has led nowhere, or it has asked in vain for a part of a running one. Otherwise `never`.
+    [[nodiscard]] Instant lost_since(const Situation& situation) const;
     [[nodiscard]] Instant ask_due(const Situation& situation) const;
     [[nodiscard]] Instant check_in_due(const Situation& situation) const;
 
@@ -84,6 +96,11 @@ private:
     Duration first_check_in_wait_;
     int asks_ = 0;  ///< Since the last plan.
     std::size_t next_link_to_tell_ = 0;
+    Instant asking_since_ = never;
+    Instant searched_at_ = Instant::min();
+    Instant search_at_ = Instant::min();
+    int searches_ = 0;  ///< Since it got lost.
+    std::size_t next_link_to_plead_ = 0;
     std::map<FlowId, NetworkTime> granted_at_;  ///< Only gateways add to it, for this device's flows.
 };
 

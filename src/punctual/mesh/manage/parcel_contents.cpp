@@ -1,6 +1,7 @@
 #include "punctual/mesh/manage/parcel_contents.hpp"
 
 #include <bit>
+#include <utility>
 
 #include "punctual/mesh/manage/bit_fields.hpp"
 
@@ -94,7 +95,13 @@ Buffer encode_contents(const DeviceReport& report, const Hardware& hardware) {
         code_report(out, mark, hardware);
         out.field(*report.channels, channel_set_bits);
     }
-    code_report(out, report, hardware);
+    // No news ends a survey either, so a plea travels as such.
+    DeviceReport coded = report;
+    if (report.purpose == DeviceReport::Purpose::plea) {
+        coded.purpose = DeviceReport::Purpose::news;
+        coded.ends_survey = true;
+    }
+    code_report(out, coded, hardware);
     out.finish();
     return bytes;
 }
@@ -107,6 +114,8 @@ std::optional<DeviceReport> decode_report(ByteView contents, const Hardware& har
         in.field(report.channels.emplace(), channel_set_bits);
         code_report(in, report, hardware);
     }
+    if (report.purpose == DeviceReport::Purpose::news && std::exchange(report.ends_survey, false))
+        report.purpose = DeviceReport::Purpose::plea;
     return in.finished() ? std::optional(report) : std::nullopt;
 }
 

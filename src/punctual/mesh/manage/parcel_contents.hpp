@@ -24,6 +24,7 @@ struct DeviceReport {
         ask,      ///< It has no plan. Its links may rest on a few beacons, so they only fill gaps.
         news,     ///< All the links that it has lost, and its noise if that has changed.
         confirm,  ///< It only names a part that it has received.
+        plea,     ///< It has long got nothing through. It has just heard these neighbours, which have ways up.
     };
 
     Purpose purpose = Purpose::confirm;

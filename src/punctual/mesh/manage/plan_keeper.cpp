@@ -90,6 +90,12 @@ bool PlanKeeper::store(PlanVersion version, const SealedAssignment& sealed, cons
     return true;
 }
 
+void PlanKeeper::forget_parts() {
+    stop();
+    held_.clear();
+    must_adopt_ = lacks_a_part_ = false;
+}
+
 bool PlanKeeper::is_in_use(Edition edition) const {
     Edition used = running_;
     for (std::size_t step = 0; step < held_.size() && used != edition && held_.contains(used); ++step)

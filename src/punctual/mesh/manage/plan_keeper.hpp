@@ -30,6 +30,8 @@ public:
     void start(PlanVersion version, std::int64_t cycle);
     /// No part of this node is in force.
     void stop() { running_ = 0; }
+    /// Stops, and drops all parts. The hop keys that it has retired stay so.
+    void forget_parts();
     /// False unless the parcel is a genuine notice.
     bool take_notice(std::int64_t cycle, const Parcel& parcel);
     /// Call it before following the notice, since it goes by the links of the running plan.

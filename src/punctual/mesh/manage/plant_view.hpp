@@ -50,6 +50,9 @@ struct Holding {
     void merge(const Holding& other);
 };
 
+/// Versions count the milliseconds of network time.
+inline NetworkTime issued_at(PlanVersion version) { return NetworkTime{static_cast<std::int64_t>(version) * 1ms}; }
+
 /// All that a gateway knows of the mesh.
 struct PlantView {
     Address self{};

@@ -28,10 +28,6 @@ constexpr Duration settling = 2s;
 constexpr Duration longest_settling = 7s;
 /// Links of a large region count as still breaking for this long after the last.
 constexpr Duration trouble_memory = 20s;
-/// Over the sensitivity. Such a link works although its one beacon may have been lucky.
-constexpr double ample_margin_db = 12;
-/// Over a weaker one, a parcel would hold up the others for seconds and then fail.
-constexpr double least_margin_db = 2;
 
 }  // namespace
 
@@ -42,12 +38,34 @@ void Repairs::on_newcomer(Instant now, Address device, const DeviceReport& repor
     newcomer.is_surveyed |= report.ends_survey || report.held;
 }
 
-bool Repairs::awaits_survey(Address device) const {
-    return newcomers_.contains(device) && !newcomers_.at(device).is_surveyed;
+std::vector<Address> Repairs::take_request(Instant now, Address device, const DeviceReport& report) {
+    using enum DeviceReport::Purpose;
+    if (report.purpose == ask && newcomers_.contains(device) && !newcomers_.at(device).is_surveyed)
+        return strays_.way_from(now, device, view_.survey.links_of(device));
+    if (report.purpose != plea || has_help_coming(now, device)) return {};
+    std::vector<Address> way = strays_.way_from(now, device, report.links);
+    if (way.empty() || !strays_.take_turn(now, device)) return {};
+    return way;
+}
+
+bool Repairs::has_help_coming(Instant now, Address device) const {
+    const std::optional<std::size_t> region = view_.deployment.region_of(device);
+    if (region && is_crowded(now, *region)) return true;
+    // A small region's parts have long arrived wherever they can.
+    if (region && is_small(*region) && view_.can_run(view_.deployment.layout().regions[*region])) return false;
+    const auto includes_it = [&](const Change& change) {
+        return (change.is_urgent || change.absent) && view_.wants(change) &&
+               std::ranges::any_of(change.regions, [&](const Region& next) {
+                   return std::ranges::binary_search(next.members.devices, device);
+               });
+    };
+    return std::ranges::any_of(view_.deployment.layout().changes, includes_it);
 }
 
 void Repairs::on_report(Instant now, Address node, const DeviceReport& report) {
     using enum DeviceReport::Purpose;
+    for (const auto& [one, other] : strays_.on_report(now, node, report)) on_changed_link(now, one, other);
+    if (report.purpose == plea) return;
     const bool has_part = view_.deployment.find(node) != nullptr;
     if (!has_part && report.purpose != confirm && !view_.deployment.layout().regions.empty())
         on_newcomer(now, node, report);
@@ -62,14 +80,19 @@ void Repairs::on_report(Instant now, Address node, const DeviceReport& report) {
 }
 
 void Repairs::on_correction(Instant now, const RadioReport& report) {
-    const std::optional<std::size_t> here = view_.deployment.region_of(report.node);
     for (const LinkReport& link : report.links) {
-        const std::optional<std::size_t> there = view_.deployment.region_of(link.from);
-        if (here == there) {
-            corrected_at_.try_emplace(link.from, now);
-        } else if (here && there && is_small(*here) && is_small(*there)) {
-            redraw_at_ = std::min(redraw_at_, now + longest_settling);
-        }
+        strays_.restore(report.node, link.from);
+        on_changed_link(now, report.node, link.from);
+    }
+}
+
+void Repairs::on_changed_link(Instant now, Address one, Address other) {
+    const std::optional<std::size_t> here = view_.deployment.region_of(one);
+    const std::optional<std::size_t> there = view_.deployment.region_of(other);
+    if (here == there) {
+        corrected_at_.try_emplace(other, now);
+    } else if (here && there && is_small(*here) && is_small(*there)) {
+        redraw_at_ = std::min(redraw_at_, now + longest_settling);
     }
 }
 
@@ -171,6 +194,11 @@ bool Repairs::is_outdated(Instant now, std::size_t region, std::span<const std::
 std::vector<Repairs::Need> Repairs::take_needs(Instant now, bool may_plan_wholly) {
     const std::vector<Region>& regions = view_.deployment.layout().regions;
     std::vector<Need> needs(regions.size());
+    for (const auto& [device, region] : strays_.take_surveyed(now)) {
+        newcomers_.erase(device);
+        needs[region].newcomers.push_back(device);
+        joined_at_[device] = now;
+    }
     place_newcomers(now, needs);
     std::vector<std::pair<Address, Instant>> changes = faults_.changes(now, [&](Address node) {
         const std::optional<std::size_t> region = view_.deployment.region_of(node);
@@ -212,24 +240,8 @@ void Repairs::on_whole_plan(Instant now, std::span<const Address> nodes) {
     faults_.on_planned(now, nodes, LinkFaults::Allowance::whole_plan);
 }
 
-/// Dijkstra's algorithm. The links rest on one beacon each, so a weak one counts for many hops.
-std::vector<Address> way_to_newcomer(Instant now, const PlantView& view, Address device) {
-    std::set<Address> reached;
-    std::multimap<double, std::vector<Address>> ways{{0, {device}}};
-    while (!ways.empty()) {
-        auto [cost, way] = *ways.begin();
-        ways.erase(ways.begin());
-        if (!reached.insert(way.back()).second) continue;
-        std::ranges::copy(view.way_in_force(now, way.back()), std::back_inserter(way));
-        if (way.size() > most_route_hops) continue;
-        if (view.is_ready(way.back())) return {way.begin() + 1, way.end()};
-        for (const LinkReport& link : view.survey.links_of(way.back())) {
-            const double margin_db = link.best_dbm() - view.hardware.sensitivity_dbm;
-            if (margin_db < least_margin_db) continue;
-            ways.emplace(cost + 1 + std::max(ample_margin_db - margin_db, 0.0), way)->second.push_back(link.from);
-        }
-    }
-    return {};
+void Repairs::discount(Instant now, std::vector<RadioReport>& survey) const {
+    faults_.discount(now, survey, std::bind_front(&Strays::has_vanished, &strays_));
 }
 
 }  // namespace punctual::mesh

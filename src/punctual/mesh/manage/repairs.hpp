@@ -2,6 +2,7 @@
 
 #include "punctual/mesh/join/backoff.hpp"
 #include "punctual/mesh/manage/link_faults.hpp"
+#include "punctual/mesh/manage/strays.hpp"
 
 namespace punctual::mesh {
 
@@ -13,7 +14,7 @@ public:
         bool patch = false;
         bool whole_plan = false;
         bool is_urgent = false;          ///< The running plan is failing.
-        std::vector<Address> newcomers;  ///< They are to join the region.
+        std::vector<Address> newcomers;  ///< They are to be in the region, and to leave any other.
     };
 
     explicit Repairs(const PlantView& view) : view_(view), faults_(view) {}
@@ -26,8 +27,10 @@ public:
     bool take_redraw(Instant now);
     /// One for each region in force. It takes them as met.
     std::vector<Need> take_needs(Instant now, bool may_plan_wholly);
-    [[nodiscard]] bool awaits_survey(Address device) const;
-    [[nodiscard]] const LinkFaults& faults() const { return faults_; }
+    /// As `ancestors`: the way by which this report is to be answered with a request for a survey. Mostly empty.
+    std::vector<Address> take_request(Instant now, Address device, const DeviceReport& report);
+    /// Makes the links that are lost or have vanished show in a survey.
+    void discount(Instant now, std::vector<RadioReport>& survey) const;
     /// A whole plan is being made for these sorted nodes, for whatever reason.
     void on_whole_plan(Instant now, std::span<const Address> nodes);
 
@@ -43,6 +46,9 @@ private:
     };
 
     void on_newcomer(Instant now, Address device, const DeviceReport& report);
+    void on_changed_link(Instant now, Address one, Address other);
+    /// Whether a plan for the device is on its way, or its region has no air to spare for a survey.
+    [[nodiscard]] bool has_help_coming(Instant now, Address device) const;
     void place_newcomers(Instant now, std::vector<Need>& needs);
     [[nodiscard]] bool is_small(std::size_t region) const;
     [[nodiscard]] bool is_crowded(Instant now, std::size_t region) const;
@@ -53,6 +59,7 @@ private:
 
     const PlantView& view_;
     LinkFaults faults_;
+    Strays strays_{view_};
     Random random_{0};
     std::map<Address, Newcomer> newcomers_;
     std::set<Address> cut_off_;             ///< Their parts rely on lost links, and no patch has been made since.
@@ -65,8 +72,5 @@ private:
     Instant confirmed_at_ = Instant::min();  ///< When any device last confirmed a part.
     std::map<Address, Pace> paces_;          ///< By a region's first gateway.
 };
-
-/// As `ancestors`, over the links that this device and other newcomers have named. Empty if they lead to no gateway.
-std::vector<Address> way_to_newcomer(Instant now, const PlantView& view, Address device);
 
 }  // namespace punctual::mesh

@@ -24,6 +24,7 @@ private:
     void add_patch(const Job& job, PlanUpdate& update) const;
     void add_whole_plan(const Job& job, Change& change, PlanUpdate& update) const;
     void set_devices(Region& region, const std::vector<EncodedPlan>& plans) const;
+    void keep_in_one_region(Address device, const RegionName& joined, Layout& layout) const;
 
     const Round& round_;
     const PlantView& view_;
@@ -37,14 +38,35 @@ void Issuer::set_devices(Region& region, const std::vector<EncodedPlan>& plans) 
     region.flows_digest = digest(round_.lists.flows_of(region.members.devices));
 }
 
+/// The device leaves every region that runs beside the one that it has joined, or may come to.
+void Issuer::keep_in_one_region(Address device, const RegionName& joined, Layout& layout) const {
+    for (Region& region : layout.regions) {
+        std::vector<Address>& devices = region.members.devices;
+        if (region.name == joined || !std::ranges::binary_search(devices, device)) continue;
+        const bool is_current = region.flows_digest == digest(round_.lists.flows_of(devices));
+        std::erase(devices, device);
+        if (is_current) region.flows_digest = digest(round_.lists.flows_of(devices));
+    }
+    for (Change& change : layout.changes) {
+        for (Region& region : change.regions) {
+            // As if its flows had changed, so that it is planned again.
+            if (!change.ends(joined) && std::erase(region.members.devices, device) > 0) region.flows_digest = 0;
+        }
+    }
+}
+
 void Issuer::add_patch(const Job& job, PlanUpdate& update) const {
     Layout& layout = update.layout;
     const auto region = std::ranges::find(layout.regions, job.region.name, &Region::name);
     if (region == layout.regions.end() || region->planned != job.region.planned || !job.plans) return;
     // A patch does not allow for changed flows, so the whole plan that they need must still follow.
     const bool is_outdated = region->flows_digest != digest(round_.lists.flows_of(region->members.devices));
+    const std::vector<Address> former = region->members.devices;
     set_devices(*region, *job.plans);
     if (is_outdated) region->flows_digest = 0;
+    for (const Address device : region->members.devices) {
+        if (!std::ranges::binary_search(former, device)) keep_in_one_region(device, region->name, layout);
+    }
     for (const EncodedPlan& plan : *job.plans) {
         const Part* before = view_.deployment.find(plan.node);
         const std::optional<ParcelKey> key = view_.key_of(plan.node);

@@ -20,8 +20,8 @@ Instant changed_at(const Surveyor::Findings& findings) {
 }  // namespace
 
 Surveyor::Findings findings_of(const Joining& joining) {
-    return {joining.surveyed_at(),       joining.report_spread(), joining.noise_changed_at(),
-            joining.losses_changed_at(), joining.losses(),        joining.hears_a_plan()};
+    return {joining.surveyed_at(), joining.report_spread(), joining.noise_changed_at(), joining.losses_changed_at(),
+            joining.losses(),      joining.hears_a_plan(),  joining.caution()};
 }
 
 void Surveyor::follow(Instant now, const SharedTime& time) {
@@ -43,15 +43,17 @@ std::size_t Surveyor::fill(DeviceReport& report, const RadioSurvey& survey, std:
     return next;
 }
 
-void Surveyor::split_survey(Instant now, Duration spread, const RadioSurvey& survey) {
+void Surveyor::split_survey(Instant now, const Findings& findings, const RadioSurvey& survey) {
     std::vector<DeviceReport> parts;
     for (std::size_t next = 0; parts.empty() || (next < survey.heard.size() && parts.size() < most_survey_parts);) {
-        DeviceReport& part = parts.emplace_back(DeviceReport{.purpose = DeviceReport::Purpose::survey});
+        DeviceReport& part =
+            parts.emplace_back(DeviceReport{.purpose = DeviceReport::Purpose::survey, .losses = findings.losses});
         if (parts.size() == 1) part.noise = to_report(survey.noise_dbm, hardware_);
         next = fill(part, survey, next, most_parcel_bytes);
     }
     parts.back().ends_survey = true;
-    const Duration turn = std::max(spread, least_spread * Timing(hardware_).cycle()) / std::ssize(parts);
+    const Duration turn =
+        std::max(findings.report_spread, least_spread * Timing(hardware_).cycle()) / std::ssize(parts);
     for (std::int64_t index = std::ssize(parts) - 1; index >= 0; --index)
         survey_parts_.emplace_back(now + index * turn + random_.between(0s, turn), std::move(parts[index]));
 }
@@ -67,8 +69,7 @@ Instant Surveyor::next_due(const Findings& findings) const {
 }
 
 std::optional<DeviceReport> Surveyor::poll(Instant now, const Findings& findings, const Measure& measure) {
-    if (now >= findings.surveyed_at && std::exchange(owes_survey_, false))
-        split_survey(now, findings.report_spread, measure());
+    if (now >= findings.surveyed_at && std::exchange(owes_survey_, false)) split_survey(now, findings, measure());
     if (!survey_parts_.empty() && now >= survey_parts_.back().first) {
         DeviceReport part = std::move(survey_parts_.back().second);
         survey_parts_.pop_back();

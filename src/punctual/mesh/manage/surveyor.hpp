@@ -18,6 +18,7 @@ public:
         Instant losses_changed_at = Instant::min();
         LinkLosses losses;
         bool hears_a_plan = false;
+        double caution = 1;
     };
     using Measure = std::function<RadioSurvey()>;
 
@@ -35,7 +36,7 @@ public:
     void follow(Instant now, const SharedTime& time);
 
 private:
-    void split_survey(Instant now, Duration spread, const RadioSurvey& survey);
+    void split_survey(Instant now, const Findings& findings, const RadioSurvey& survey);
     [[nodiscard]] Instant news_due(const Findings& findings) const;
 
     Hardware hardware_;

@@ -51,6 +51,12 @@ public:
     [[nodiscard]] virtual std::vector<Address> missing_clocks(Instant /*now*/) const { return {}; }
     /// Since when each link up has been broken, or has said that it leads nowhere. Otherwise `never`.
     [[nodiscard]] virtual Instant wayless_since() const { return cut_off_since(); }
+    /// As `BrokenLink::silent_since`, for the parent.
+    [[nodiscard]] virtual Instant parentless_since() const { return never; }
+    /// The device tries the link to its parent, unless it has just used that.
+    virtual void doubt_parent(Instant /*now*/) {}
+    /// Its other links lead nowhere. It counts as wayless, and tells its children so, until it has a parent again.
+    virtual void mark_dead_end() {}
     /// While they are closed the node still sends in its slots, and so notices when a way up is back.
     virtual void close_windows(bool /*closed*/) {}
     /// Forgets both plans. Their network time has ended.
