@@ -65,6 +65,7 @@ private:
     }
 
     void plead(Instant now) {
+        if (member().defers_plea(now, situation(), joining().search_gap(now))) return;
         const auto heard_since = [&](Instant since) { return joining().ways_up(now, since); };
         if (const std::optional<Parcel> plea = member().plead(now, situation(), heard_since))
             joining().send(now, *plea);

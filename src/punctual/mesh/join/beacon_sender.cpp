@@ -46,7 +46,8 @@ void BeaconSender::greet(Instant now, Channel channel) {
 void BeaconSender::on_call(Instant now, std::size_t radio, const Reception& reception, const Call& call) {
     const bool to_all = reception.frame.destination == broadcast;
     if (to_all) state_.sweeps_heard.add(now, 1);
-    if (state_.rank(now) == no_rank || (answer_ && (to_all || !answer_->to_all))) return;
+    // The radio has acknowledged a probe, so without an answer the link would count as poor.
+    if ((state_.rank(now) == no_rank && !call.answer_on) || (answer_ && (to_all || !answer_->to_all))) return;
     if (call.answer_on && std::ranges::count(state_.hardware.channels, *call.answer_on) == 0) return;
     if (std::exchange(last_called_, call.challenge) == call.challenge) return;
     const Duration spread = answer_spread(state_.timing);

@@ -22,8 +22,6 @@ constexpr int cut_off_patience = 30;
 constexpr int stranded_check_gap = 4;
 /// In cycles, between the sweeps of all the nodes in earshot that have a time.
 constexpr int least_sweep_gap = 15;
-/// In cycles, between the sweeps of a device that gets nothing through, however many others sweep.
-constexpr int own_sweep_gap = 150;
 /// In cycles: a searcher that is not calling stays this long on a channel.
 constexpr int resting_stay = 16;
 
@@ -66,11 +64,14 @@ bool EpochSearch::others_search(Instant now) const {
 }
 
 void EpochSearch::sweep(Instant now) {
-    // The others may all be out of earshot of the one neighbour that has a way up.
-    const bool is_overdue = now >= swept_at_ + scaled(own_sweep_gap * state_.timing.cycle(), state_.caution());
-    if (caller_.is_sweeping() || candidate_ || (others_search(now) && !is_overdue)) return;
-    swept_at_ = now;
-    caller_.sweep(now);
+    if (!caller_.is_sweeping() && !candidate_) caller_.sweep(now);
+}
+
+/// Each must still have its turn, since it may be the only one in earshot of a neighbour with a way up.
+Duration EpochSearch::turn_gap(Instant now) const {
+    const Duration gap = least_sweep_gap * state_.timing.cycle();
+    const double nodes = state_.crowd * static_cast<double>(state_.hardware.channels.size());
+    return 2 * state_.sweeps_heard.at(now) * to_ms(gap) > 1 ? scaled(gap, nodes) : 0us;
 }
 
 Instant EpochSearch::stale_at() const {

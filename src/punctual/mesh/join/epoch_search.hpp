@@ -18,6 +18,8 @@ public:
     Instant run(Instant now);
     /// As `Joining::search`.
     void sweep(Instant now);
+    /// As `Joining::search_gap`.
+    [[nodiscard]] Duration turn_gap(Instant now) const;
     /// Where it listens between calls, if not on its home channel.
     [[nodiscard]] std::optional<Channel> channel(Instant now) const;
 
@@ -62,7 +64,6 @@ private:
     std::optional<Candidate> candidate_;
     Few<Past, 4> pasts_;
     bool owes_announcement_ = false;
-    Instant swept_at_ = Instant::min();  ///< By `sweep`.
     Backoff sweeps_;
     Backoff doubts_;
     Backoff stranger_probes_;

@@ -116,6 +116,7 @@ public:
     }
 
     void search(Instant now) { search_.sweep(now); }
+    [[nodiscard]] Duration search_gap(Instant now) const { return search_.turn_gap(now); }
 
     void run_timed_parts(Instant now) {
         if (now >= timer_) state.lateness.on_wakeup(now - timer_);
@@ -363,6 +364,7 @@ bool Joining::hears_a_plan() const { return logic_->state.synced && logic_->stat
 void Joining::survey_late(Instant now) { logic_->survey_late(now); }
 void Joining::start_afresh(Instant now) { logic_->start_afresh(now); }
 void Joining::search(Instant now) { logic_->search(now); }
+Duration Joining::search_gap(Instant now) const { return logic_->search_gap(now); }
 double Joining::caution() const { return logic_->state.caution(); }
 Instant Joining::noise_changed_at() const { return logic_->noise.changed_at(); }
 const LinkLosses& Joining::losses() const { return logic_->state.lost.losses(); }

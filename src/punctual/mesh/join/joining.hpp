@@ -77,8 +77,10 @@ public:
     void survey_late(Instant now);
     /// The same for a device whose neighbours may all have changed. It drops its plan, and what it has measured.
     void start_afresh(Instant now);
-    /// A device calls all its neighbours. While others are doing so, it does that only now and then.
+    /// A device calls all its neighbours.
     void search(Instant now);
+    /// The least time between its searches. It is zero unless many neighbours search too.
+    [[nodiscard]] Duration search_gap(Instant now) const;
     /// A device's survey, with only the neighbours whose beacons have shown a way to a serving gateway since then.
     [[nodiscard]] RadioSurvey ways_up(Instant now, Instant since) const;
     /// By how much a crowd stretches the waits before the node contends. At least 1.

@@ -257,9 +257,13 @@ void Coordinator::learn(Instant now, const Report& report) {
         view_.survey.add({report.device, 0, contents->noise, contents->links}, !is_ask && !is_plea);
     log_.on_report(report.device, report.sent_at, *contents);
     if (is_survey) view_.survey.on_surveyed(report.device);
-    // A device that surveys although it has a part has dropped that.
-    if (is_survey ? view_.is_current(report.device) : !is_plea) learn_holding(now, report, *contents);
-    request_survey(now, report.device, *contents);
+    // A stray has dropped its parts for its survey, and what its neighbours once told may be why it is lost.
+    const bool starts_afresh = is_survey && acting_->dispatcher.is_stray(now, report.device);
+    if (starts_afresh) view_.survey.drop_far_ends(report.device, contents->links);
+    const bool seemed_current = view_.is_current(report.device);
+    if (!is_survey || starts_afresh) learn_holding(now, report, *contents);
+    // One that has only missed a notice is first sent its part again.
+    if (!is_plea || !seemed_current || view_.is_current(report.device)) request_survey(now, report.device, *contents);
 }
 
 void Coordinator::request_survey(Instant now, Address device, const DeviceReport& report) {
@@ -297,7 +301,8 @@ void Coordinator::on_heard(Instant now, Address sender) {
 void Coordinator::check_hearing(Instant now, const Report& through_a_peer) {
     if (now < heard_at_ + longest_deafness) return;
     const std::vector<Address> way = view_.way_in_force(now, through_a_peer.device);
-    if (!way.empty() && way.back() == view_.self) deaf_at_ = std::min(deaf_at_, now + time_to_hear);
+    const bool is_lost = std::ranges::count(joining_.losses(), through_a_peer.device, &LinkLoss::neighbour) > 0;
+    if (is_lost || (!way.empty() && way.back() == view_.self)) deaf_at_ = std::min(deaf_at_, now + time_to_hear);
 }
 
 void Coordinator::on_traffic(Instant now, std::size_t body_bytes) {

@@ -41,7 +41,8 @@ public:
     void on_gateways(Instant now);
     void on_report(Instant now, Address node, const DeviceReport& report);
     void on_correction(Instant now, const RadioReport& report) { repairs_.on_correction(now, report); }
-    /// As in `Repairs`.
+    /// These two are as in `Repairs`.
+    [[nodiscard]] bool is_stray(Instant now, Address device) const { return repairs_.is_stray(now, device); }
     std::vector<Address> take_request(Instant now, Address device, const DeviceReport& report) {
         return repairs_.take_request(now, device, report);
     }

@@ -65,7 +65,7 @@ Member::News Member::open(Instant now, const SharedTime& time, const Parcel& par
         if (std::holds_alternative<SurveyRequest>(*contents)) {
             const bool is_lost = searches_ > 0 && (is_wayless || asking_since_ != never);
             if (is_lost) keeper_.forget_parts();
-            const bool begins = begin_survey(now);
+            const bool begins = begin_survey(now, is_lost);
             return is_lost ? News(FreshStart{}) : begins ? News(SurveyRequest{}) : News();
         }
         take_piece(now, opened->sent_at, std::get<PlanPiece>(*contents), former ? *former : key_);
@@ -78,11 +78,11 @@ Member::News Member::open(Instant now, const SharedTime& time, const Parcel& par
     return std::move(*assignment);
 }
 
-bool Member::begin_survey(Instant now) {
+bool Member::begin_survey(Instant now, bool is_lost) {
     if (surveyor_.is_sending_survey() || keeper_.running() ||
         now < survey_began_at_ + survey_gap * Timing(hardware_).cycle())
         return false;
-    surveyor_.owe_survey();
+    surveyor_.owe_survey(is_lost);
     asks_ = searches_ = 0;
     asking_since_ = never;
     survey_began_at_ = ask_at_ = now;
@@ -170,6 +170,13 @@ Instant Member::plea_due(const Situation& situation) const {
     return std::max(since + scaled(plea_wait * Timing(hardware_).cycle(), situation.findings.caution), search_at_);
 }
 
+bool Member::defers_plea(Instant now, const Situation& situation, Duration least_gap) {
+    if (now >= std::max(searched_at_, lost_since(situation)) + least_gap) return false;
+    const Duration gap = plea_gap * Timing(hardware_).cycle();
+    search_at_ = now + random_.between(gap, 2 * gap);
+    return true;
+}
+
 std::optional<Parcel> Member::plead(Instant now, const Situation& situation,
                                     const std::function<RadioSurvey(Instant)>& heard_since) {
     const Instant since = lost_since(situation);
@@ -181,7 +188,8 @@ std::optional<Parcel> Member::plead(Instant now, const Situation& situation,
     const Duration gap = scaled(cycles * Timing(hardware_).cycle(), situation.findings.caution);
     search_at_ = now + random_.between(gap, gap * 3 / 2);
     if (survey.heard.empty()) return std::nullopt;
-    DeviceReport report{.purpose = DeviceReport::Purpose::plea};
+    DeviceReport report{.purpose = DeviceReport::Purpose::plea,
+                        .held = keeper_.running() ? keeper_.running() : keeper_.latest()};
     surveyor_.follow(now, situation.time);
     next_link_to_plead_ = surveyor_.fill(report, survey, next_link_to_plead_, small_parcel_bytes);
     return seal(now, situation.time, report, searches_ % 3 == 0);

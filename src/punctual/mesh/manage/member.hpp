@@ -47,6 +47,8 @@ public:
     [[nodiscard]] Instant next_due(const Situation& situation) const;
     /// When a device that gets nothing through next looks for neighbours, and pleads: see strays.hpp.
     [[nodiscard]] Instant plea_due(const Situation& situation) const;
+    /// Puts the plea that is due off, unless the device has waited for this long. True if it is put off.
+    bool defers_plea(Instant now, const Situation& situation, Duration least_gap);
     /// `heard_since` gives the neighbours that have shown a way up since then. Without any, there is no plea.
     std::optional<Parcel> plead(Instant now, const Situation& situation,
                                 const std::function<RadioSurvey(Instant)>& heard_since);
@@ -63,7 +65,7 @@ private:
         bool has_former_key = false;  ///< The bytes differ with the key, which wraps the hop key in them.
     };
 
-    bool begin_survey(Instant now);
+    bool begin_survey(Instant now, bool is_lost = false);
     void take_piece(Instant now, NetworkTime sent_at, const PlanPiece& piece, const ParcelKey& key);
     void assemble(const PlanPiece& piece, const ParcelKey& key);
     News take_grant(NetworkTime sent_at, const Grant& grant);

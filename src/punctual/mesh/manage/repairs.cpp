@@ -49,10 +49,13 @@ std::vector<Address> Repairs::take_request(Instant now, Address device, const De
 }
 
 bool Repairs::has_help_coming(Instant now, Address device) const {
-    const std::optional<std::size_t> region = view_.deployment.region_of(device);
-    if (region && is_crowded(now, *region)) return true;
-    // A small region's parts have long arrived wherever they can.
-    if (region && is_small(*region) && view_.can_run(view_.deployment.layout().regions[*region])) return false;
+    if (const std::optional<std::size_t> place = view_.deployment.region_of(device)) {
+        const Region& region = view_.deployment.layout().regions[*place];
+        if (is_crowded(now, *place)) return true;
+        // A small region's parts have long arrived wherever they can.
+        if (is_small(*place) && view_.can_run(region)) return false;
+        if (view_.cycle_at(now - trouble_memory) < region.notice.start_cycle) return true;
+    }
     const auto includes_it = [&](const Change& change) {
         return (change.is_urgent || change.absent) && view_.wants(change) &&
                std::ranges::any_of(change.regions, [&](const Region& next) {
@@ -218,8 +221,10 @@ std::vector<Repairs::Need> Repairs::take_needs(Instant now, bool may_plan_wholly
         Need& need = needs[place];
         Pace& pace = paces_[regions[place].members.gateways.front().address];
         const auto is_here = [&](Address node) { return view_.deployment.region_of(node) == place; };
-        need.whole_plan =
-            may_plan_wholly && is_calm && is_outdated(now, place, changes) && pace.whole_plans.take(now, random_);
+        if (may_plan_wholly && is_calm && is_outdated(now, place, changes)) {
+            need.whole_plan = pace.whole_plans.take(now, random_);
+            if (is_small(place) && is_jammed(place)) need.whole_plan |= pace.plans_for_noise.take(now, random_);
+        }
         need.is_urgent = need.whole_plan && is_jammed(place);
         need.patch = !need.newcomers.empty() || (needs_patch(now, place) && pace.patches.take(now, random_));
         if (!need.patch) continue;

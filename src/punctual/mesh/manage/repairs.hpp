@@ -29,6 +29,7 @@ public:
     std::vector<Need> take_needs(Instant now, bool may_plan_wholly);
     /// As `ancestors`: the way by which this report is to be answered with a request for a survey. Mostly empty.
     std::vector<Address> take_request(Instant now, Address device, const DeviceReport& report);
+    [[nodiscard]] bool is_stray(Instant now, Address device) const { return strays_.contains(now, device); }
     /// Makes the links that are lost or have vanished show in a survey.
     void discount(Instant now, std::vector<RadioReport>& survey) const;
     /// A whole plan is being made for these sorted nodes, for whatever reason.
@@ -43,6 +44,8 @@ private:
     struct Pace {
         Backoff patches{500ms, 7};
         Backoff whole_plans{8s, 6};
+        /// Of a small region. Only a whole plan leaves a jammed channel, so that must not wait for minutes.
+        Backoff plans_for_noise{16s, 1};
     };
 
     void on_newcomer(Instant now, Address device, const DeviceReport& report);

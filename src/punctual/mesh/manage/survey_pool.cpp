@@ -69,6 +69,16 @@ void SurveyPool::add_old(const RadioReport& report) {
     merge(report, takes, false);
 }
 
+void SurveyPool::drop_far_ends(Address device, std::span<const LinkReport> links) {
+    for (const LinkReport& link : links) {
+        for (RadioId radio{link.from}; link.is_two_way && reports_.contains(radio); ++radio.radio) {
+            if (std::erase_if(reports_.at(radio).links, [&](const LinkReport& back) { return back.from == device; }) >
+                0)
+                changed_.insert(link.from);
+        }
+    }
+}
+
 void SurveyPool::on_surveyed(Address node) { surveyed_.insert(node); }
 
 void SurveyPool::end_epoch() {

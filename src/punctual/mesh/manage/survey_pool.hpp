@@ -38,6 +38,8 @@ public:
     void add(const RadioReport& report, bool replaces);
     /// From a disk, or a peer's whole survey. It only fills gaps.
     void add_old(const RadioReport& report);
+    /// Drops what the other ends have told of these links of a device, where it has found them to work both ways.
+    void drop_far_ends(Address device, std::span<const LinkReport> links);
     /// Call it with each part of a node's survey.
     void on_surveyed(Address node);
     /// True if the device has only an old survey, and that has the best of the links that it now names. It is true once

@@ -5,6 +5,8 @@ namespace {
 
 /// Nine links fit a part. With eleven links a device in all, two radios a gateway lose 0.05 of their share.
 constexpr std::size_t most_survey_parts = 4;
+/// Two links fit each.
+constexpr std::size_t most_small_parts = 8;
 /// In cycles. A late survey's parts are too long for most slots, so they leave each other time to contend.
 constexpr int least_spread = 12;
 /// News is not confirmed. It is told so often, and for as long as a link is lost. The gap in cycles doubles from about
@@ -44,12 +46,13 @@ std::size_t Surveyor::fill(DeviceReport& report, const RadioSurvey& survey, std:
 }
 
 void Surveyor::split_survey(Instant now, const Findings& findings, const RadioSurvey& survey) {
+    const std::size_t most_parts = in_small_parts_ ? most_small_parts : most_survey_parts;
     std::vector<DeviceReport> parts;
-    for (std::size_t next = 0; parts.empty() || (next < survey.heard.size() && parts.size() < most_survey_parts);) {
+    for (std::size_t next = 0; parts.empty() || (next < survey.heard.size() && parts.size() < most_parts);) {
         DeviceReport& part =
             parts.emplace_back(DeviceReport{.purpose = DeviceReport::Purpose::survey, .losses = findings.losses});
         if (parts.size() == 1) part.noise = to_report(survey.noise_dbm, hardware_);
-        next = fill(part, survey, next, most_parcel_bytes);
+        next = fill(part, survey, next, in_small_parts_ ? small_parcel_bytes : most_parcel_bytes);
     }
     parts.back().ends_survey = true;
     const Duration turn =

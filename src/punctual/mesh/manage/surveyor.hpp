@@ -25,7 +25,11 @@ public:
     Surveyor(const Hardware& hardware, Random random) : hardware_(hardware), random_(random) {}
 
     /// The survey is to be sent, once the node has taken it.
-    void owe_survey() { owes_survey_ = survey_parts_.empty(); }
+    /// `in_small_parts`, it fits planned slots, and so gets through where contention fails.
+    void owe_survey(bool in_small_parts = false) {
+        owes_survey_ = survey_parts_.empty();
+        in_small_parts_ = in_small_parts;
+    }
     [[nodiscard]] bool is_sending_survey() const { return owes_survey_ || !survey_parts_.empty(); }
     [[nodiscard]] Instant next_due(const Findings& findings) const;
     std::optional<DeviceReport> poll(Instant now, const Findings& findings, const Measure& measure);
@@ -43,6 +47,7 @@ private:
     std::optional<ChannelSet> channels_;  ///< As in `DeviceReport`.
     Random random_;
     bool owes_survey_ = false;
+    bool in_small_parts_ = false;
     std::vector<std::pair<Instant, DeviceReport>> survey_parts_;  ///< With the next last.
     Instant told_change_ = Instant::min();                        ///< The latest that news has covered.
     int times_told_ = 0;
