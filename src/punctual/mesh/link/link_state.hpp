@@ -59,13 +59,12 @@ public:
 
     Instant distrusted_until = Instant::min();  ///< See `News::damaging`.
 
-    bool is_doubted = false;  ///< It is to be tried, although there is nothing to send.
-
     Instant may_ask_at = Instant::min();  ///< For the neighbour's clock.
     int unanswered_asks = 0;
     /// It carries readings of the sender's own that have less than a cycle, and so little to lose to doubt of clocks.
     bool needs_close_clock = false;
 
+    bool is_doubted = false;              ///< It is to be tried, although there is nothing to send.
     bool carries_commands = false;        ///< It is the first way of a route.
     bool needs_clock = true;              ///< One that carries only parcels does not.
     Instant busy_until = Instant::min();  ///< The neighbour is passing on the commands that it was last sent.

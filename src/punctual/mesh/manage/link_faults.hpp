@@ -45,6 +45,7 @@ private:
         Allowance allowance = Allowance::none;
     };
 
+    void shun(const std::set<Address>& dead, std::vector<RadioReport>& survey) const;
     [[nodiscard]] bool awaits_part(Instant now, Address node) const;
     [[nodiscard]] bool has_ignored_its_part(Instant now, Address node) const;
     [[nodiscard]] bool is_changing_plans(Instant now, Address node) const;

@@ -76,6 +76,7 @@ std::optional<DeviceReport> Surveyor::poll(Instant now, const Findings& findings
     if (!survey_parts_.empty() && now >= survey_parts_.back().first) {
         DeviceReport part = std::move(survey_parts_.back().second);
         survey_parts_.pop_back();
+        survey_parts_.shrink_to_fit();
         return part;
     }
     if (now < news_due(findings)) return std::nullopt;
