@@ -19,10 +19,11 @@ struct JoinState {
         Instant since;
         Stamp stamp = 0;
         Instant stamp_rose_at;
-        Instant upstream_heard_at;  ///< When a neighbour nearer to the gateways last agreed with this time, or
-                                    ///< corrected it.
-        bool is_minority = false;   ///< As in `Beacon`.
-        bool hears_a_plan = false;  ///< As in `Joining`.
+        Instant upstream_heard_at;         ///< When a neighbour nearer to the gateways last agreed with this time, or
+                                           ///< corrected it.
+        bool is_minority = false;          ///< As in `Beacon`.
+        bool hears_a_plan = false;         ///< As in `Joining`.
+        Address stamp_source = broadcast;  ///< The neighbour that first brought `stamp`.
     };
 
     JoinState(const StationConfig& config, bool at_gateway, const Key& join_key, SharedRadios& its_radios,

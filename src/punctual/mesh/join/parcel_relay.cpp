@@ -29,6 +29,8 @@ constexpr int tries_with_one_neighbour = 3;
 constexpr std::size_t parcels_remembered = 64;
 /// A copy comes after about as many hops as the first did. One that comes after more has been round a loop.
 constexpr int loop_hops = 2;
+/// In cycles: how long a node distrusts ranks after that.
+constexpr int loop_memory = 300;
 
 // What makes a way up dearer, in tries.
 constexpr float for_each_queued = 0.15F;
@@ -36,6 +38,7 @@ constexpr float for_a_busy_channel = 0.3F;
 /// A neighbour with a plan takes the parcel the rest of the way without contention.
 constexpr float for_no_plan = 5;
 constexpr float for_a_child = 20;
+constexpr float for_a_loop = 15;
 constexpr float for_a_copy = 5;
 constexpr float most_at_random = 0.5F;
 /// In cycles: how long a neighbour's trouble and queue are remembered.
@@ -113,11 +116,12 @@ void ParcelRelay::send(Instant now, const Parcel& parcel) {
 
 void ParcelRelay::on_returned(Instant now, const Parcel& parcel) { enqueue(now, parcel, true); }
 
-bool ParcelRelay::is_copy(const Parcel& parcel) {
+bool ParcelRelay::is_copy(Instant now, const Parcel& parcel) {
     const Seen seen{digest(parcel), state_.is_gateway ? std::uint8_t{0} : parcel.hops};
     if (std::ranges::any_of(
             seen_, [&](const Seen& old) { return old.digest == seen.digest && seen.hops < old.hops + loop_hops; }))
         return true;
+    if (std::ranges::count(seen_, seen.digest, &Seen::digest) > 0) circled_at_ = now;
     seen_[next_seen_++ % seen_.size()] = seen;
     return false;
 }
@@ -125,7 +129,7 @@ bool ParcelRelay::is_copy(const Parcel& parcel) {
 void ParcelRelay::on_parcel(Instant now, Parcel parcel) {
     const bool is_down = parcel.direction == Direction::down;
     if (is_down && (state_.is_gateway || parcel.next_hop_down() != state_.self)) return void(++drops_.astray);
-    if (!parcel.is_overheard && is_copy(parcel)) return void(++drops_.copies);
+    if (!parcel.is_overheard && is_copy(now, parcel)) return void(++drops_.copies);
     if (is_down ? parcel.route.empty() : state_.is_gateway) return listener_.on_parcel_arrived(now, parcel);
     if (is_down) parcel.route.pop_back();
     const auto is_own = [&](const Opening& opening) { return opening.node == state_.self; };
@@ -172,6 +176,8 @@ std::optional<ParcelRelay::Hop> ParcelRelay::choose_way_up(Instant now, bool goe
                });
     };
     const std::optional<Stamp> doubtful = state_.last_doubtful_stamp();
+    // Ranks that are wrong take minutes to count up. The way by which the newest stamp came has no loop.
+    const bool circles = plan != nullptr && now < circled_at_ + loop_memory * state_.timing.cycle();
     std::optional<Hop> best;
     float least_cost = INFINITY;
     for (Neighbour& neighbour : table.all()) {
@@ -181,7 +187,8 @@ std::optional<ParcelRelay::Hop> ParcelRelay::choose_way_up(Instant now, bool goe
                               (neighbour.has_plan && (plan == nullptr || state_.runner.cut_off_since() != never));
         const bool is_peer =
             neighbour.rank >= table.rank() - perfect_hop / 2 && neighbour.rank <= table.rank() + perfect_hop / 2;
-        if (!(leads_up || (goes_round && is_peer)) || neighbour.rank == no_rank) continue;
+        const bool is_way_out = circles && neighbour.address == state_.synced->stamp_source;
+        if (!(leads_up || is_way_out || (goes_round && is_peer)) || neighbour.rank == no_rank) continue;
         const std::size_t radios = neighbour.gateway ? neighbour.gateway->count : 1;
         const auto radio = static_cast<std::uint8_t>(state_.random.below(radios));
         const Timetable::Stay stay =
@@ -195,7 +202,8 @@ std::optional<ParcelRelay::Hop> ParcelRelay::choose_way_up(Instant now, bool goe
         if (goes_round && is_peer) cost -= 2 * for_no_plan;
         // A child would only hand the parcel back, unless it has found a way round the fault.
         const bool leads_round = doubtful && neighbour.stamp > *doubtful && neighbour.rank < table.rank();
-        if (is_child(neighbour.address) && !leads_round) cost += for_a_child;
+        if (is_child(neighbour.address) && !leads_round && !is_way_out) cost += for_a_child;
+        if (is_way_out) cost -= for_a_loop;
         // Under a plan, tries are too far apart for trouble to add up, and too dear to spend on one neighbour.
         if (plan != nullptr) cost += static_cast<float>(neighbour.silences);
         if (plan == nullptr && neighbour.address == stays_with_) cost -= for_a_copy;

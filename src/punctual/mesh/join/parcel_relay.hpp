@@ -56,7 +56,7 @@ private:
     void on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result) override;
     void learn_from(const Flight& flight, const TransmitResult& result, const std::optional<RelayState>& news);
     void enqueue(Instant now, const Parcel& parcel, bool was_returned);
-    bool is_copy(const Parcel& parcel);
+    bool is_copy(Instant now, const Parcel& parcel);
     [[nodiscard]] bool is_sending_to(Address neighbour) const;
     std::optional<Hop> choose_way_up(Instant now, bool goes_round);
     /// The places in the queue of the parcels that would share a frame with this one, itself first.
@@ -82,7 +82,8 @@ private:
     /// After a lost acknowledgement. Another neighbour would carry a copy all the way.
     std::optional<Address> stays_with_;
     Instant faded_at_;
-    double pace_ = 0;  ///< In cycles.
+    Instant circled_at_ = Instant::min();  ///< When a parcel last came back round a loop.
+    double pace_ = 0;                      ///< In cycles.
     Instant paced_until_ = Instant::min();
     std::vector<Seen> seen_;
     std::size_t next_seen_ = 0;

@@ -57,7 +57,10 @@ void TimeKeeper::take_sample(Instant now, const HeardBeacon& heard) {
     JoinState::Synced& synced = *state_.synced;
     const Beacon& beacon = heard.beacon;
     synced.clock.mapping = {heard.reception.started_at, beacon.sent_at, synced.clock.mapping.rate};
-    if (beacon.stamp > synced.stamp) synced.stamp_rose_at = now;
+    if (beacon.stamp > synced.stamp) {
+        synced.stamp_rose_at = now;
+        synced.stamp_source = heard.sender();
+    }
     if (beacon.stamp >= synced.stamp || !heard.is_on_time) {
         synced.stamp = beacon.stamp;
         synced.is_minority = beacon.is_minority;
