@@ -121,7 +121,9 @@ bool ParcelRelay::is_copy(Instant now, const Parcel& parcel) {
     if (std::ranges::any_of(
             seen_, [&](const Seen& old) { return old.digest == seen.digest && seen.hops < old.hops + loop_hops; }))
         return true;
-    if (std::ranges::count(seen_, seen.digest, &Seen::digest) > 0) circled_at_ = now;
+    // A crowd makes loops too, which end by themselves while the planned way works.
+    const bool has_lost_its_way = state_.synced && state_.last_doubtful_stamp();
+    if (has_lost_its_way && std::ranges::count(seen_, seen.digest, &Seen::digest) > 0) circled_at_ = now;
     seen_[next_seen_++ % seen_.size()] = seen;
     return false;
 }

@@ -26,6 +26,9 @@ constexpr Duration time_to_scan = 3s;
 constexpr Duration longest_deafness = 5s;
 /// When an outage of all the air ends, a peer may hear this gateway's devices a moment before it does.
 constexpr Duration time_to_hear = 1s;
+/// After this, silence alone counts, in a plant so small that a needless change of plan costs little.
+constexpr Duration longest_unproven_deafness = 15s;
+constexpr std::size_t most_devices_on_suspicion = 200;
 
 struct Saved {
     Epoch epoch{};
@@ -297,12 +300,32 @@ void Coordinator::on_heard(Instant now, Address sender) {
     deaf_at_ = never;
 }
 
-/// Silence alone shows nothing, since the devices may be off. But this one is on, and has to reach another gateway.
+/// Silence alone shows little, since the devices may be off. But this one is on, and has to reach another gateway.
 void Coordinator::check_hearing(Instant now, const Report& through_a_peer) {
     if (now < heard_at_ + longest_deafness) return;
     const std::vector<Address> way = view_.way_in_force(now, through_a_peer.device);
     const bool is_lost = std::ranges::count(joining_.losses(), through_a_peer.device, &LinkLoss::neighbour) > 0;
     if (is_lost || (!way.empty() && way.back() == view_.self)) deaf_at_ = std::min(deaf_at_, now + time_to_hear);
+}
+
+/// Over a weak way out, no report may leave the cell for minutes.
+bool Coordinator::has_long_been_deaf(Instant now) const {
+    if (now < heard_at_ + longest_unproven_deafness || view_.lists.devices.size() > most_devices_on_suspicion)
+        return false;
+    const auto is_child = [&](Address device) {
+        const Part* part = view_.deployment.find(device);
+        return part != nullptr && part->parent == view_.self;
+    };
+    const auto takes_a_child = [&](const Region& region) {
+        return std::ranges::any_of(region.members.devices, is_child);
+    };
+    const auto would_help = [&](const Change& change) {
+        return change.absent == view_.self && std::ranges::any_of(change.regions, takes_a_child);
+    };
+    const auto hears = [&](const auto& peer) {
+        return is_with_us(now, peer.second) && peer.second.status.hears_devices;
+    };
+    return std::ranges::any_of(peers_, hears) && std::ranges::any_of(view_.deployment.layout().changes, would_help);
 }
 
 void Coordinator::on_traffic(Instant now, std::size_t body_bytes) {
@@ -395,9 +418,10 @@ void Coordinator::follow_tuning(Instant now) {
 
 void Coordinator::tell_status(Instant now) {
     follow_wires(now);
+    if (has_long_been_deaf(now)) deaf_at_ = std::min(deaf_at_, now + time_to_hear);
     // Only two gateways together can plan.
     if (ready_at_.size() - ready_at_.count(view_.self) < 2) deaf_at_ = never;
-    Status own{.unheard = ways_.unheard()};
+    Status own{.unheard = ways_.unheard(), .hears_devices = now < heard_at_ + longest_deafness};
     if (acting_) own.epoch = view_.time.epoch;
     if (acting_ && group_ && serving_ && now < deaf_at_ && (acting_->surveyed || is_planned_for()))
         own.ready = {view_.self, *group_, static_cast<std::uint8_t>(radios_)};

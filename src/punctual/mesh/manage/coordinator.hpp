@@ -23,8 +23,9 @@ struct Status {
     std::optional<Epoch> epoch;
     std::optional<PlannedGateway> ready;     ///< Only if it serves, and its own links are known.
     std::vector<PeerWays::Unheard> unheard;  ///< A change of these waits for the next status.
+    bool hears_devices = false;              ///< Likewise.
 
-    static auto fields(auto& self) { return std::tie(self.epoch, self.ready, self.unheard); }
+    static auto fields(auto& self) { return std::tie(self.epoch, self.ready, self.unheard, self.hears_devices); }
     bool operator==(const Status& other) const { return epoch == other.epoch && ready == other.ready; }
 };
 
@@ -156,6 +157,7 @@ private:
     void report_own_news(Instant now);
     void check_survey(Instant now);
     void check_hearing(Instant now, const between_gateways::Report& through_a_peer);
+    [[nodiscard]] bool has_long_been_deaf(Instant now) const;
     void follow_wires(Instant now);
     void on_message(Instant now, Address gateway, between_gateways::Message message);
     void send_bytes(Address gateway, ByteView bytes);
