@@ -37,5 +37,19 @@ It passed the orphan's, the restarted and the moved device's stories on 8 seeds 
 | Two orphans took each other for rescuers | With no parent and no new stamp for 8 s, a device counts as a dead end |
 | Whole plans went through a dead relay, of whose links only some were reported lost | All its links are lost once it has been unheard for 10 s and ignores its part |
 | A node without a rank acknowledged probes and did not answer, which made its links look dead for good | It answers. A stray's survey also overrules the far ends' |
+| Ranks still took over a minute to count up past a weak way out | A device that has lost its way sends parcels that circle to the neighbour that brought its newest stamp |
 
-The stories then passed on 15 seeds of 15.
+The stories passed on 15 seeds of 15 before the last row. That row took the tester's deaf gateway, simulated, from 16 seeds of 18 to 40 of 40.
+
+## Tried, and not kept
+
+- **Telling a returned gateway's notice along its own tree,** also to devices that never got the standby plan. On the strip of `test_returned_gateway.py`, three seeds gave 0.83, 0.74 and 0.88 with it and paced pleas, 0.75, 0.72 and 0.92 with neither, and 0.82, 0.90 and 0.92 before there were pleas. So pleas may cost a large, choked cell some share.
+- **Taking a dead relay's links out of the survey.** Plans then avoided it, but three bad seeds of `CrashOfALoadedRelay` went from 0.68, 0.92 and 0.29 to 0.89, 0.28 and 0.52. The overload breaks links there, and each patch voids the whole plan that would end it.
+
+## What is left
+
+- The planner still reacts to events. Only its rule for dead relays compares the plan with what devices hold.
+- Of the swarm's nine seeds from 830001 that left a flow carrying nothing, five passed with an early form of this change. Any change draws seeds anew, so that proves little. Three are `shed` readings of 29 to 64 bytes at 50 or 100 ms (830453, 830523, 830739), and one is `path_too_slow` for 30 ms after a second survey (830154). None is a stranded device.
+- A large cell still takes over 10 s to return to its gateway, because each device that missed the notice is sent its whole part again.
+- A receiver that is deaf on only its link's channels has a working way up, and never pleads. The link model would also prefer the gateway's word on those channels.
+- Gateways should share and store which links have vanished. A device that has crossed into another large region stays there.

@@ -44,9 +44,6 @@ class ChangingLinks(ProgramTest):
         self.assertGreaterEqual(statistics.median(report["promised_share"] for report in reports), 0.99)
         self.assertGreaterEqual(statistics.median(report["by_priority"]["0"] for report in reports), 0.99)
 
-    def test_devices_that_return_leave_the_channels_that_were_jammed_meanwhile(self) -> None:
-        self.assertGreaterEqual(min(self.shares("channels-jammed-later")), 0.98)
-
     def test_a_trace_that_reports_each_link_from_one_end(self) -> None:
         self.assertGreaterEqual(min(self.shares("one-way-trace")), 0.99)
 

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "support/known_issue.hpp"
+
 namespace punctual::mesh {
 namespace {
 
@@ -44,6 +46,11 @@ TEST(CommandRation, ThinsOnlyHeavyValvesThatHaveBeenGivenUp) {
 
 TEST(CommandRation, PassesAllToValvesThatLackOnlySomeReceipts) {
     EXPECT_THAT(shares({.period = 100ms}, {.kind = Kind::spare_command, .whole_serial = true}), Each(1));
+}
+
+TEST(CommandRation, KnownIssueThinsFastMarkedValvesAlthoughNothingElseIsSent) {
+    const double share = shares({.period = 50ms}, {.kind = Kind::spare_command}).front();
+    expect_known_issue(share, {.right = 1.0, .at_worst = Gt(0.15)});
 }
 
 TEST(CommandRation, LetsValvesThatDoNotAnswerShareTheTrickle) {
