@@ -21,7 +21,7 @@ Floors of tests without chance are the present result, or within a fifth of it. 
 | a loaded relay's crash | not repaired on 2 of 40; 0.40 | 6 of 40; 0.1 |
 | priority 3 outlasts 2 | 8 of 20; a lead of 0.62 | 14 of 20; 0.9 |
 | priority 3 on drawn plants | 1 of 90; a cost of 0.14 | 6 of 50; 0.5 |
-| `time-source-loop` | 1 of 20; valves 0.896 | 1 of 20, whichever it is; 0.7 |
+| `time-source-loop` | 1 of 20; valves 0.896 | none of the first 20; later ones 0.49 |
 | `long-absent-root` | 8 of 20; 0.992 | 14 of 20; 0.98 |
 | `priority0-overload` | 5 of 20 under half; 0.47 | 12 of 20; 0.4 |
 | a returned gateway | no cell on 2 of 6, and on 5 if it is new; 0.085 | 0.05, which the other cells keep |
@@ -29,6 +29,10 @@ Floors of tests without chance are the present result, or within a fifth of it. 
 | the pilot on one channel | 0.894 | 0.7 |
 | seven swarm seeds | 4 fail | 4, only as `not_readmitted`, with one of three causes |
 | `herd` on 24 seeds | 86.6% back in 5 s | 75% |
+
+**Two first floors were wrong,** being set from too few seeds. They failed once the mesh had [its way back](mesh-way-back.md), so the mesh before it was played on more.
+On two channels, priority 3 had under 0.1 on 2 seeds of 172 there too. That guard holds again only on its original seed, with 0.05 on each other and 0.2 on the mean.
+In `time-source-loop`, a valve stayed marked on 1 seed of about 220 before the change, and 1 of about 210 after. That is worse than the known issue said. Its first 20 seeds pass now, and are strict again.
 
 Swarm seed 547 is back, and passes. `FarFlows` again allows no readmission: there was none in 260 futures. `RationInAQuietPlant` asserts on all 300 seeds, with no filter.
 `Marks`' loss of two frames in three stays: each message goes three times, so that loses the 30% of messages that the test is about, and a second test keeps 30% of frames.

@@ -12,13 +12,17 @@ class GatewaysThatComeAndGo(CaseTest):
     def test_a_late_gateway_brings_back_every_flow(self) -> None:
         self.expect("late-gateway", share=0.995, valves=0.99)
 
+    def test_gateways_and_first_relays_may_restart_in_turn(self) -> None:
+        self.expect("time-source-loop", share=0.99, valves=0.99)
+
     def test_known_issue_restarts_in_turn_cost_under_a_hundredth(self) -> None:
+        """About one seed in 100 shows it. At worst, one of the two valves spends its budget and stays marked."""
         def share_of_all_or_valves(seed: int) -> float:
             report = self.report(CASES / "time-source-loop", seed)
             return float(min(report["promised_share"], report["by_priority"]["0"]))
 
-        expect_on_some_seeds(share_of_all_or_valves, right=at_least(0.99), at_worst=at_least(0.7),
-                             seeds=len(SEEDS), most_wrong=1, search_to=300)
+        expect_on_some_seeds(share_of_all_or_valves, right=at_least(0.99), at_worst=at_least(0.49),
+                             seeds=len(SEEDS), most_wrong=1, search_to=800)
 
     def test_devices_leave_gateways_that_are_cut_off(self) -> None:
         self.expect("two-islands-merge", share=0.99, valves=0.99)

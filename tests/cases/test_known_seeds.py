@@ -4,6 +4,7 @@ import os
 import subprocess
 import unittest
 from pathlib import Path
+from statistics import mean
 from typing import Any
 
 from known_issue import above, at_least, equal_to, expect_known_issue
@@ -43,15 +44,17 @@ class OneSeed(ProgramTest):
 
 class ValveInALowerAlarm(OneSeed):
     arguments: list[str] = []
-    seeds, most_marked = 45, 7
+    seeds, most_marked, first_found_on = 45, 7, 42
 
     def test_known_issue_the_valve_is_not_marked(self) -> None:
         quiet = self.scenario("duration_s = 183\nscore = [60, 180]")
+        alarms_share: dict[int, float] = {}
 
         def share_if_marked(seed: int) -> float | None:
             arguments = [f"--seed={seed}", *self.arguments]
             alarm = self.sim(PRIORITY_INVERSION, PRIORITY_INVERSION / "scenarios/s.toml", *arguments)
-            self.assertGreater(alarm["by_priority"]["3"], 0.1, seed)
+            alarms_share[seed] = alarm["by_priority"]["3"]
+            self.assertGreater(alarms_share[seed], 0.1 if seed == self.first_found_on else 0.05, seed)
             if alarm["held_by_priority"]["0"] == 1:
                 return None
             self.assertEqual(self.sim(PRIORITY_INVERSION, quiet, *arguments)["held_by_priority"]["0"], 1, seed)
@@ -59,11 +62,12 @@ class ValveInALowerAlarm(OneSeed):
 
         expect_on_some_seeds(share_if_marked, right=equal_to(None), at_worst=lambda share: (share or 0) > 0.3,
                              seeds=self.seeds, most_wrong=self.most_marked, search_to=1000)
+        self.assertGreater(mean(alarms_share.values()), 0.2, alarms_share)
 
 
 class ValveInALowerAlarmOnANarrowBand(ValveInALowerAlarm):
     arguments = ["--set=radio.channels=[11, 15]"]
-    seeds, most_marked = 10, 7
+    seeds, most_marked, first_found_on = 10, 7, 2
 
 
 class DeadValves(OneSeed):
