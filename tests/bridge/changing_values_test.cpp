@@ -53,7 +53,8 @@ protected:
             builder.add_flow(
                 skid, {.direction = direction, .period = period, .deadline = 200ms, .q = 0.9, .payload_bytes = 9});
         lists = builder.plant.directory;
-        for (const FlowId flow : {sensor, valve}) lists.instruments.add({flow, {{"fill"}, {"drain"}}});
+        for (const FlowId flow : {sensor, valve})
+            lists.instruments.add({flow, {{.name = "fill", .units = "bar"}, {"drain"}}});
         revise_formats(lists, {}, sim::midnight);
         builder.plant.directory = file = programs_lists = lists;
         const auto make_skid = [this](auto&&... /*unused*/) { return std::make_unique<Skid>(*this); };
@@ -101,7 +102,7 @@ protected:
             std::erase_if(next.ranges, [&](const FlowRange& range) { return range.flow == row.flow; });
             next.ranges.push_back({row.flow, {0, dice.one_of({1.0F, 1e6F})}});
         } else if (dice.chance(0.5)) {
-            row.variables[0].units = dice.one_of({"", "kPa"});
+            row.variables[0].units = dice.one_of({"bar", "kPa"});
         } else {
             std::tie(row.variables[0].name, row.variables[1].name) =
                 dice.one_of<std::pair<std::string, std::string>>({{"fill", "drain"}, {"outlet", "inlet"}});

@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "punctual/core/fillings.hpp"
 #include "punctual/core/lineage.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual {
 namespace {
@@ -83,6 +85,43 @@ TEST_F(Revisions, RowsOfAnEarlierReleaseUnderWhichTheUnitsChangedSayThatTheirsAr
     lists.unlabelled.clear();
     EXPECT_EQ(stored(unlabelled(5)),
               "5: an earlier release stored it without saying whether it is float[bar] or float[kPa]");
+}
+
+TEST_F(Revisions, RowsOfAnEarlierReleaseUnderWhichBlankUnitsWereFilledInAreSound) {
+    for (const char* units : {"bar", ""}) {
+        change(10, 5, {{.units = units}});
+        lists.unlabelled.clear();
+        EXPECT_EQ(stored(unlabelled(5)), "5 bar");
+    }
+}
+
+TEST_F(Revisions, OnlyTheFirstUnitsThatFillABlankKeepItsMeaning) {
+    const auto keeps_it = [&](const char* units) {
+        change(10, 5, {{.units = units}});
+        return original_meaning(lists.instruments, {}) == Meaning::bare_float;
+    };
+    EXPECT_TRUE(keeps_it("bar"));
+    EXPECT_FALSE(keeps_it("kPa"));
+    EXPECT_TRUE(keeps_it(""));
+    EXPECT_FALSE(keeps_it("psi"));
+    EXPECT_TRUE(keeps_it("bar"));
+}
+
+TEST_F(Revisions, AProgramMayKeepItsFormatWhileBlanksAreFilledInOneByOne) {
+    change(10, 9, {{"a"}, {"b"}});
+    const Label packed = present().label();
+    const auto sent = [&] { return label_to_send(packed, present().label(), lists.instruments, {}); };
+    change(20, 9, {{"a", float32, "bar"}, {"b"}});
+    change(30, 9, {{"a", float32, "bar"}, {"b", float32, "K"}});
+    EXPECT_EQ(sent(), present().label());
+    change(40, 9, {{"a", float32, "kPa"}, {"b", float32, "K"}});
+    EXPECT_TRUE(sent().outdated);
+}
+
+TEST_F(Revisions, KnownIssueALastValueFromBeforeItsUnitsWereFilledInIsAFault) {
+    const Payload last = present().pack({5});
+    change(10, 5, {{.units = "bar"}});
+    expect_known_issue(present().unpack(last).numbers, {.right = ElementsAre(5), .at_worst = IsEmpty()});
 }
 
 TEST(Meanings, StayWhatStoredRowsHold) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "punctual/client/valve_guard.hpp"
+#include "punctual/core/fillings.hpp"
 #include "punctual/core/names.hpp"
 #include "punctual/host/boot_counter_file.hpp"
 #include "punctual/host/entropy.hpp"
@@ -61,7 +62,7 @@ struct DeviceClient::Parts {
                   options.clock->fresh(),
                   [this](FlowId flow) { return entry_of(setup, flow).name; },
                   setup.former.key,
-                  [this](FlowId flow) { return formats.at(flow).label().meaning; }},
+                  [this](FlowId flow) { return original_meaning(setup.instruments, flow); }},
                  *radios.radios().front(), boot_counter, options.opaque_commands ? listener : guard,
                  host::or_ignored(options.drops)),
           key_check(loop, [this, file = absolute(setup_file)] { check_keys(file); }) {

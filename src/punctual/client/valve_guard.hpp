@@ -14,7 +14,7 @@ public:
         : formats_(formats), application_(application) {}
 
     [[nodiscard]] bool accepts(FlowId flow, const Payload& payload) override {
-        return formats_.at(flow).refusal(payload).empty() && application_.accepts(flow, payload);
+        return formats_.at(flow).refusal(payload).empty() && application_.accepts(flow, labelled(flow, payload));
     }
     [[nodiscard]] Duration watchdog_time(const FlowSpec& flow) override { return formats_.at(flow.id).watchdog(); }
     [[nodiscard]] std::optional<Payload> fail_safe_value(FlowId flow) override { return formats_.at(flow).fail_safe(); }
@@ -23,11 +23,15 @@ public:
         application_.on_fail_safe(now, flow, payload);
     }
     void on_command(Instant now, FlowId flow, const Payload& payload) override {
-        application_.on_command(now, flow, payload);
+        application_.on_command(now, flow, labelled(flow, payload));
     }
     void on_state(Instant now, FlowId flow, FlowState state) override { application_.on_state(now, flow, state); }
 
 private:
+    [[nodiscard]] Payload labelled(FlowId flow, const Payload& command) const {
+        return {command, formats_.at(flow).label()};
+    }
+
     const std::map<FlowId, PayloadFormat>& formats_;
     DeviceListener& application_;
 };

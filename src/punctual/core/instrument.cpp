@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "punctual/core/crypto.hpp"
+#include "punctual/core/fillings.hpp"
 #include "punctual/core/names.hpp"
 
 namespace punctual {
@@ -34,6 +35,8 @@ Label label_to_send(const Label& packed, const Label& present, const Instruments
     if (packed.meaning == present.meaning || packed.meaning == Meaning::unstated) return present;
     const auto was_packed_for = [&](const FormatRevision& old) { return meaning_of(old.variables) == packed.meaning; };
     if (std::ranges::none_of(revisions_of(instruments, flow), was_packed_for)) return present;
+    const Fillings fillings(revisions_of(instruments, flow));
+    if (fillings.original(packed.meaning) == fillings.original(present.meaning)) return present;
     return {.meaning = packed.meaning, .outdated = true};
 }
 

@@ -43,6 +43,7 @@ public:
         if (flow.direction == Direction::up) {
             close_valve(now, flow.id);
             open_end(sources_, now, flow, blocks_.first() * serial_block, context, listener_);
+            sources_.at(flow.id).end.set_meaning(now, meaning_(flow.id));
         } else {
             close_source(now, flow.id);
             open_end(valves_, now, flow, started_, context, listener_, clock_);

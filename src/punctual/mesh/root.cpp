@@ -60,7 +60,8 @@ public:
         const Grant grant = grants_.grant(id);
         const bool spare = grant.spare && !handling.promised;
         // Clients of 0.3.0 state none.
-        const Label label = payload.label.meaning != Meaning::unstated ? payload.label : flow->label;
+        const Label& packed = payload.label.meaning != Meaning::unstated ? payload.label : flow->label;
+        const Label label{sink_.original(id, packed.meaning)};
         Message command =
             make_message(spare ? Kind::spare_command : Kind::command, flow->spec, serial, {payload, label}, now + life,
                          flow->key, false, handling.in_doubt && handling.cut_off);

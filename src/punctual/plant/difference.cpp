@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "punctual/core/fillings.hpp"
 #include "punctual/core/flow_labels.hpp"
 
 #include "punctual/plant/plant.hpp"
@@ -96,7 +97,9 @@ std::vector<Difference> differences(const Directory& before, const Directory& af
     const FlowLabels labels(after);
     std::set<std::string> changed;
     for (const auto& [name, loop, spec] : after.flows) {
-        if (labels.of(spec.id).meaning != old_labels.of(spec.id).meaning) changed.insert(name);
+        const Fillings fillings(revisions_of(after.instruments, spec.id));
+        if (fillings.original(labels.of(spec.id).meaning) != fillings.original(old_labels.of(spec.id).meaning))
+            changed.insert(name);
     }
     for (Difference& each : found)
         each.changes_meaning = each.kind == Difference::Kind::changed && !each.is_device && changed.contains(each.name);

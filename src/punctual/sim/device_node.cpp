@@ -1,6 +1,7 @@
 #include "punctual/sim/device_node.hpp"
 
 #include <algorithm>
+#include "punctual/core/fillings.hpp"
 
 #include "punctual/core/lineage.hpp"
 
@@ -31,7 +32,7 @@ void DeviceNode::start() {
 Meaning DeviceNode::meaning(FlowId flow) {
     Meaning& known = meanings_[flow];
     if (known == Meaning::unstated)
-        known = meaning_of((values_from_ ? values_from_ : world().directory)->instruments.of(flow).variables);
+        known = original_meaning((values_from_ ? values_from_ : world().directory)->instruments, flow);
     return known;
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "punctual/core/fillings.hpp"
+
 namespace punctual {
 namespace {
 
@@ -121,7 +123,11 @@ StoredValues PastFormats::unpack_unlabelled(Payload payload) const {
     // Releases that kept no revisions knew only floats.
     std::vector<Variable> variables = possible.empty() ? Instrument{}.variables : possible.back().variables;
     if (unlabelled_.empty() || unlabelled_.back().variables == variables) payload.label.limits = unlabelled_range_;
-    const auto agrees = [&](const FormatRevision& each) { return meaning_of(each.variables) == meaning_of(variables); };
+    // A blank contradicts no units.
+    for (const FormatRevision& each : possible) {
+        if (fills_in(each.variables, variables)) variables = each.variables;
+    }
+    const auto agrees = [&](const FormatRevision& each) { return fills_in(variables, each.variables); };
     if (std::ranges::all_of(possible, agrees)) return unpack_as(variables, payload);
 
     std::vector<std::string> rows;

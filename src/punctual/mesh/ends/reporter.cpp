@@ -88,6 +88,10 @@ void Reporter::on_verdict(Instant now, Verdict verdict) {
     }
 }
 
+void Reporter::set_meaning(Instant now, Meaning meaning) {
+    if (std::exchange(meaning_, meaning) != meaning) report_from(now);
+}
+
 void Reporter::hurry(Instant now) {
     routine_ = false;
     report_at_ = std::min(report_at_, std::max(now, reported_at_ + shortest_report_gap));
@@ -126,8 +130,8 @@ void Reporter::send(Instant now, Serial next_serial, const std::optional<PathRep
     reported_at_ = now;
     routine_ = path->verdict != Verdict::over_rate;
     report_at_ = now + (routine_ ? draw_report_gap() : first_report_gap);
-    const ProofBody::Report report{*path,           next_serial,    word.sending, blocks_.report(),
-                                   word.held.state, word.held.spare};
+    const ProofBody::Report report{*path,           next_serial,     word.sending, blocks_.report(),
+                                   word.held.state, word.held.spare, meaning_};
     submit(now, next_serial, {.report = report}, haste(path->verdict));
 }
 

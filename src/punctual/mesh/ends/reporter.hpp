@@ -40,6 +40,8 @@ public:
     void on_proof_sent(Instant now, Verdict verdict = Verdict::fits);
     /// The router's verdict has changed.
     void on_verdict(Instant now, Verdict verdict);
+    /// Reports state the meaning of the flow's readings, which a gateway needs to open them.
+    void set_meaning(Instant now, Meaning meaning);
     /// Reports as soon as it may.
     void hurry(Instant now);
     /// Reports with the flow's first message from then on.
@@ -95,6 +97,7 @@ private:
     Instant gap_told_at_ = Instant::min();
     bool urgent_ = false;
     bool routine_ = false;
+    Meaning meaning_ = Meaning::bare_float;
     Verdict told_verdict_ = Verdict::fits;
     std::uint8_t beat_ = 0;
     std::uint8_t bare_beat_ = 0;

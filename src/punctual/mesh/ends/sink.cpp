@@ -28,6 +28,7 @@ Instant sent_after(Instant now, const FlowSpec& flow, const Message& message) {
 void Sink::set_directory(const Directory& directory) {
     keys_.set_directory(directory);
     const FlowLabels labels(directory);
+    const std::map<FlowId, Changes> before = changes_;
     list_changes(directory, labels);
     for (std::optional<Listing>& listing : flows_) {
         if (listing) listing->retired = true;
@@ -37,23 +38,47 @@ void Sink::set_directory(const Directory& directory) {
         if (number(spec.id) >= flows_.size()) flows_.resize(number(spec.id) + 1);
         flows_[number(spec.id)] = {spec, labels.of(spec.id), entry.name, keys_.hardware(spec.device)};
         learn_serial(spec.id, 0);
+        if (before.contains(spec.id)) expect_meaning(spec.id, before.at(spec.id).likeliest.meaning);
     }
+}
+
+Meaning Sink::original(FlowId flow, Meaning meaning) const {
+    const auto found = fillings_.find(flow);
+    return found != fillings_.end() ? found->second.original(meaning) : meaning;
+}
+
+Sink::Terms Sink::terms_of(const FlowSpec& spec, Meaning meaning) const {
+    return {spec.deadline, spec.direction == Direction::down ? original(spec.id, meaning) : meaning};
+}
+
+void Sink::expect_meaning(FlowId flow, Meaning meaning) {
+    const Listing& listing = *flows_[number(flow)];
+    const Terms in_force = terms_of(listing.spec, listing.label.meaning);
+    if (meaning == in_force.meaning) return;
+    Changes& changes =
+        changes_.try_emplace(flow, Changes{{in_force.deadline}, {in_force.meaning}, in_force}).first->second;
+    if (std::ranges::count(changes.meanings, meaning) > 0) return;
+    if (changes.meanings.size() == most_meanings) changes.meanings.pop_back();
+    changes.meanings.insert(changes.meanings.begin() + 1, meaning);
+    if (changes.likeliest.meaning != meaning) changes.next_likeliest = {changes.likeliest.deadline, meaning};
 }
 
 void Sink::list_changes(const Directory& directory, const FlowLabels& labels) {
     std::multimap<FlowId, Duration> deadlines;
     for (const auto& [flow, deadline, until] : directory.past.deadlines) deadlines.emplace(flow, deadline);
     const std::map<FlowId, Changes> before = std::exchange(changes_, {});
+    fillings_.clear();
     for (const FlowEntry& entry : directory.flows) {
         const FlowId flow = entry.spec.id;
         const auto revisions = revisions_of(directory.instruments, flow);
         if (revisions.empty() && !deadlines.contains(flow)) continue;
-        const Terms in_force{entry.spec.deadline, labels.of(flow).meaning};
+        if (Fillings fillings(revisions); !fillings.empty()) fillings_.emplace(flow, std::move(fillings));
+        const Terms in_force = terms_of(entry.spec, labels.of(flow).meaning);
         Changes changes{{in_force.deadline}, {in_force.meaning}, in_force};
         for (auto [former, end] = deadlines.equal_range(flow); former != end; ++former)
             changes.deadlines.push_back(former->second);
         for (auto old = revisions.rbegin(); old != revisions.rend() && changes.meanings.size() < most_meanings; ++old) {
-            const Meaning meaning = meaning_of(old->variables);
+            const Meaning meaning = terms_of(entry.spec, meaning_of(old->variables)).meaning;
             if (std::ranges::count(changes.meanings, meaning) == 0) changes.meanings.push_back(meaning);
         }
         const auto latest_other = [](const auto& all) { return all[all.size() > 1 ? 1 : 0]; };
@@ -63,7 +88,7 @@ void Sink::list_changes(const Directory& directory, const FlowLabels& labels) {
         if (const auto known = before.find(flow); known != before.end()) {
             changes.likeliest = known->second.likeliest;
         } else if (is_listed(flow)) {
-            changes.likeliest = {flows_[number(flow)]->spec.deadline, flows_[number(flow)]->label.meaning};
+            changes.likeliest = terms_of(flows_[number(flow)]->spec, flows_[number(flow)]->label.meaning);
         }
         changes.next_likeliest = changes.likeliest == in_force ? former : in_force;
         changes_.emplace(flow, std::move(changes));
@@ -123,7 +148,7 @@ bool Sink::believe(KeyDoubt& doubt, FlowId flow, const Contents& contents, std::
 }
 
 Sink::Terms Sink::match_terms(Instant now, const Flow& flow, const Message& message) {
-    const Terms in_force{flow.spec.deadline, flow.label.meaning};
+    const Terms in_force = terms_of(flow.spec, flow.label.meaning);
     const auto found = changes_.find(message.flow);
     if (found == changes_.end() || message.kind == Kind::proof) return in_force;
     Changes& changes = found->second;
@@ -168,8 +193,8 @@ bool Sink::on_message(Instant now, const Message& message) {
         const bool has_other_key =
             flow->other_key && serial_of(now, spec, message, flow->other_key->open(message, spec, meaning));
         Contents contents = (has_other_key ? *flow->other_key : flow->key).open(message, spec, meaning);
-        contents.payload.label =
-            meaning == flow->label.meaning ? flow->label : Label{.meaning = meaning, .outdated = true};
+        const bool is_current = original(spec.id, meaning) == original(spec.id, flow->label.meaning);
+        contents.payload.label = is_current ? flow->label : Label{.meaning = meaning, .outdated = true};
         const auto take = message.kind == Kind::proof ? &Sink::take_proof : &Sink::take_payload;
         if ((this->*take)(now, spec, message, contents)) {
             keys_.on_heard(flow->spec.device, has_other_key);
@@ -188,7 +213,7 @@ std::optional<Tag> Sink::tag_for(const Message& reading, bool likeliest) {
     const Flow* flow = reading.kind == Kind::proof ? find_known(reading.flow) : find(reading.flow);
     if (flow == nullptr || !belongs_to(reading, flow->spec)) return std::nullopt;
     const MessageKey* key = keys_.uses_other(flow->spec.device) == likeliest ? flow->other_key.get() : &flow->key;
-    Terms terms{flow->spec.deadline, flow->label.meaning};
+    Terms terms = terms_of(flow->spec, flow->label.meaning);
     if (const auto found = changes_.find(reading.flow); found != changes_.end() && reading.kind != Kind::proof) {
         terms = found->second.likeliest;
         if (!likeliest && key == nullptr && terms != found->second.next_likeliest) {
@@ -215,6 +240,7 @@ bool Sink::take_proof(Instant now, const FlowSpec& spec, const Message& message,
         proof.path = body->report->path;
         proof.boot = body->report->boot;
         proof.sending = body->report->sending;
+        if (spec.direction == Direction::up && is_listed(spec.id)) expect_meaning(spec.id, body->report->meaning);
         if (on_held_) on_held_(now, {message.flow, body->report->state, body->report->spare});
     }
     if (body->is_heartbeat()) proof.verdict = body->verdict;

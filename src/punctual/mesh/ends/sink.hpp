@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "punctual/core/fillings.hpp"
 #include "punctual/core/flow_labels.hpp"
 #include "punctual/mesh/ends/key_doubt.hpp"
 #include "punctual/mesh/ends/node_keys.hpp"
@@ -45,6 +46,8 @@ public:
     bool may_guess() override { return keys_.spend_guess(); }
 
     [[nodiscard]] const Flow* find(FlowId flow);
+    /// As `Fillings::original`.
+    [[nodiscard]] Meaning original(FlowId flow, Meaning meaning) const;
     [[nodiscard]] NodeKeys& keys() { return keys_; }
     /// By flow number.
     [[nodiscard]] std::vector<Serial> latest_serials() const;
@@ -62,7 +65,7 @@ private:
     struct Changes {
         /// The one in force, and then those that a sensor may still have, until it is heard with the one in force.
         std::vector<Duration> deadlines;
-        std::vector<Meaning> meanings;  ///< The one in force, and then the latest others.
+        std::vector<Meaning> meanings;  ///< The one in force, and then the device's own and the latest others.
         Terms likeliest;                ///< Those with which it was last heard.
         Terms next_likeliest;           ///< The same, if no others are to be expected.
     };
@@ -95,6 +98,10 @@ private:
     const Flow* find_known(FlowId flow);
     /// Lists the terms that devices' files may have. Call it before `flows_` has the new rows.
     void list_changes(const Directory& directory, const FlowLabels& labels);
+    /// Those of a device whose file has this row. A receipt has the meaning with which its command was sealed.
+    [[nodiscard]] Terms terms_of(const FlowSpec& spec, Meaning meaning) const;
+    /// Makes sure that a listed flow's messages are tried with this meaning, which the lists need not know.
+    void expect_meaning(FlowId flow, Meaning meaning);
     /// The terms that the message was sealed with, if its flow has had them. Otherwise those in force.
     Terms match_terms(Instant now, const Flow& flow, const Message& message);
     void take_sibling(Instant now, const ProofBody::Sibling& sibling, const Listing& signer, Proof proof);
@@ -105,6 +112,7 @@ private:
 
     NodeKeys keys_;
     std::map<FlowId, Changes> changes_;
+    std::map<FlowId, Fillings> fillings_;  ///< Of the flows that have any.
     RootListener& listener_;
     DropSink& drops_;
     OnHeld on_held_;

@@ -105,6 +105,7 @@ void Source::report(Instant now, const std::optional<PathReport>& path) {
 }
 
 void Source::send(Instant now, const Payload& payload) {
+    set_meaning(now, payload.label.meaning);
     gap_ = now - std::exchange(offered_at_, now);
     const bool over_rate = paid_until_ - now > burst_messages * flow_.min_period;
     if (over_rate && std::exchange(over_rate_until_, now + over_rate_memory) <= now) {

@@ -31,6 +31,7 @@ public:
     Source(Instant now, const FlowSpec& flow, Serial first_serial, const EndContext& context, DeviceListener& listener);
 
     void change(Instant now, const FlowSpec& flow);
+    void set_meaning(Instant now, Meaning meaning) { reporter_.set_meaning(now, meaning); }
     void send(Instant now, const Payload& payload);
     void on_grant(Instant now, const Grant& grant);
     /// The device's own hop has begun to warn.

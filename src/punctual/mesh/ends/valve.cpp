@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "punctual/core/valve_verdict.hpp"
+
 namespace punctual::mesh {
 namespace {
 
@@ -36,6 +38,7 @@ void Valve::change(Instant now, const FlowSpec& flow) {
         // A controller gets the time to take up a shorter period, but no more than the old one gave it.
         watchdog_at_ = std::max(armed_at_ + patience(), std::min(watchdog_at_, now + patience()));
     }
+    verdict_ = Verdict::fits;
     reporter_.change(flow);
     reporter_.hurry(now);
 }
@@ -65,6 +68,10 @@ Contents Valve::open(const Message& command, Meaning meaning) const {
     return former ? former->open(command, flow_, meaning) : contents;
 }
 
+void Valve::set_verdict(Instant now, Verdict verdict) {
+    if (std::exchange(verdict_, verdict) != verdict) reporter_.hurry(now);
+}
+
 void Valve::on_command(Instant now, Message command, Meaning meaning) {
     if (!command.whole_serial && next_serial_ > 0) command.serial += (next_serial_ - 1) / serial_block * serial_block;
     const auto place = std::ranges::lower_bound(waiting_, command.serial, {}, &Message::serial);
@@ -74,7 +81,13 @@ void Valve::on_command(Instant now, Message command, Meaning meaning) {
         contents = open(command, meaning);
     }
     command.payload.assign(contents.payload.begin(), contents.payload.end());
-    if (!contents.is_of(command.serial)) doubt_.on_noise();
+    if (contents.is_of(command.serial)) {
+        set_verdict(now, Verdict::fits);
+    } else {
+        doubt_.on_noise();
+        // Without its whole serial, it may only be of another block.
+        if (command.whole_serial) set_verdict(now, commands_unreadable);
+    }
     if (!contents.is_of(command.serial) || !doubt_.on_fit()) {
         context_.drops.on_drop(flow_.id, DropReason::bad_tag);
     } else if (command.expires - (command.long_lived ? longest_life : short_life) < device_started_) {
@@ -128,7 +141,7 @@ void Valve::hand_over(Instant now, const Command& command) {
     if (!takes_over) skipped_.add(now, static_cast<double>(command.serial - next_serial_));
     const bool new_block = command.serial / serial_block != (std::max(fence_, next_serial_) - 1) / serial_block;
     next_serial_ = command.serial + 1;
-    const Payload payload(command.payload, {command.meaning});
+    const Payload payload(command.payload, Label{});
     if (listener_.accepts(flow_.id, payload)) {
         arm_watchdog(now);
         fail_safe_at_ = never;
@@ -224,14 +237,14 @@ std::optional<PathReport> Valve::way_up(Instant now) {
     std::optional<PathReport> path = context_.carrier.assess(
         now, receipts, Offered{.pace = flow_.period, .thinned = 2 * skipped_.at(now) > taken_.at(now)});
     // Whether commands fit is for the gateway to say: they take another path.
-    if (path) path->verdict = Verdict::fits;
+    if (path) path->verdict = verdict_;
     return path;
 }
 
 void Valve::report(Instant now) {
     const std::optional<PathReport> path = way_up(now);
     if (!path || reporter_.wants_company(now)) return reporter_.send(now, next_serial_, path);
-    reporter_.send_heartbeat(now, next_serial_, {});
+    reporter_.send_heartbeat(now, next_serial_, {.verdict = verdict_});
 }
 
 Instant Valve::next_wakeup() const {

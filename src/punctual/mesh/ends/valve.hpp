@@ -39,6 +39,7 @@ private:
 
     [[nodiscard]] Instant release_time(const Message& command) const;
     [[nodiscard]] Contents open(const Message& command, Meaning meaning) const;
+    void set_verdict(Instant now, Verdict verdict);
     bool write_fence(Serial serial);
     void hand_over(Instant now, const Command& command);
     void give_receipt(Instant now, const Command& command);
@@ -72,6 +73,7 @@ private:
     Instant watchdog_at_ = never;
     Instant fail_safe_at_ = never;  ///< Set from the watchdog's firing until the application has taken the value.
     bool vouched_ = false;  ///< Since its start, it has had a command for which a majority of the gateways vouched.
+    Verdict verdict_ = Verdict::fits;  ///< Or `commands_unreadable`.
     bool closed_ = false;
 };
 

@@ -17,6 +17,7 @@ static_assert(number(Verdict::over_rate) < gap_code);
 
 // Above a report's verdict.
 constexpr std::size_t state_shift = 3;
+constexpr std::uint64_t has_meaning = 0x40;  ///< Otherwise it is a bare float.
 constexpr std::uint64_t is_spare = 0x80;
 
 // Above the low bits of a sibling's serial.
@@ -106,12 +107,15 @@ std::optional<SendingLog> decode_log(ByteView bytes, Serial next_serial) {
 
 void put_report(Payload& payload, const ProofBody::Report& report) {
     const PathReport& path = report.path;
-    put_uint(payload, number(path.verdict) | number(report.state) << state_shift | (report.spare ? is_spare : 0), 1);
+    const std::uint64_t flags =
+        (report.meaning > Meaning::bare_float ? has_meaning : 0) | (report.spare ? is_spare : 0);
+    put_uint(payload, number(path.verdict) | number(report.state) << state_shift | flags, 1);
     payload.insert(payload.end(), {path.hops, bound_byte(path.bound), bound_byte(path.chebyshev_bound)});
     put_uint(payload, number(path.via), 2);
     put_count(payload, report.next_serial);
     put_count(payload, report.boot.count);
     put_uint(payload, report.boot.life, 2);
+    if ((flags & has_meaning) != 0) put_uint(payload, number(report.meaning), sizeof(Meaning));
     if (!report.sending) return;
     SendingLog log = *report.sending;
     Buffer bytes = encoded_log(log, report.next_serial);
@@ -126,7 +130,7 @@ bool take_report(ByteReader& reader, ProofBody::Report& report) {
     PathReport& path = report.path;
     const std::uint64_t standing = reader.take_uint(1);
     path.verdict = static_cast<Verdict>(low_bits(standing, state_shift));
-    report.state = static_cast<FlowState>((standing & ~is_spare) >> state_shift);
+    report.state = static_cast<FlowState>((standing & ~(has_meaning | is_spare)) >> state_shift);
     report.spare = (standing & is_spare) != 0;
     path.hops = static_cast<std::uint8_t>(reader.take_uint(1));
     path.bound = take_bound(reader);
@@ -134,11 +138,13 @@ bool take_report(ByteReader& reader, ProofBody::Report& report) {
     path.via = static_cast<Address>(reader.take_uint(2));
     report.next_serial = take_count(reader);
     report.boot = {.count = take_count(reader), .life = static_cast<std::uint16_t>(reader.take_uint(2))};
+    if ((standing & has_meaning) != 0) report.meaning = static_cast<Meaning>(reader.take_uint(sizeof(Meaning)));
     if (reader.left() > 0) {
         report.sending = decode_log(reader.take(reader.left()), report.next_serial);
         if (!report.sending) return false;
     }
-    return path.verdict <= Verdict::over_rate && report.state <= FlowState::closed;
+    return path.verdict <= Verdict::over_rate && report.state <= FlowState::closed &&
+           report.meaning != Meaning::unstated;
 }
 
 void put_sibling(Payload& payload, const ProofBody::Sibling& sibling, Serial block) {

@@ -17,6 +17,7 @@ struct ProofBody {
         /// The grant that a sensor holds.
         FlowState state = FlowState::pending;
         bool spare = false;
+        Meaning meaning = Meaning::bare_float;  ///< With which a sensor seals its readings.
     };
     /// Another flow of readings from the same device, for which a heartbeat speaks too.
     struct Sibling {

@@ -1,0 +1,38 @@
+#include "punctual/core/fillings.hpp"
+
+#include <algorithm>
+
+namespace punctual {
+
+bool fills_in(std::span<const Variable> fuller, std::span<const Variable> sparser) {
+    return std::ranges::equal(fuller, sparser, [](const Variable& full, Variable sparse) {
+        if (sparse.units.empty()) sparse.units = full.units;
+        return meaning_of({&full, 1}) == meaning_of({&sparse, 1});
+    });
+}
+
+Fillings::Fillings(std::span<const FormatRevision> revisions) {
+    if (revisions.size() < 2) return;
+    std::map<Meaning, std::span<const Variable>> fullest;  // By original meaning.
+    Meaning previous = Meaning::unstated;
+    for (const FormatRevision& revision : revisions) {
+        const Meaning meaning = meaning_of(revision.variables);
+        if (!fullest.contains(original(meaning))) {
+            if (previous != Meaning::unstated && fills_in(revision.variables, fullest.at(previous)))
+                originals_[meaning] = previous;
+            fullest[original(meaning)] = revision.variables;
+        }
+        previous = original(meaning);
+    }
+}
+
+Meaning Fillings::original(Meaning meaning) const {
+    const auto found = originals_.find(meaning);
+    return found != originals_.end() ? found->second : meaning;
+}
+
+Meaning original_meaning(const Instruments& instruments, FlowId flow) {
+    return Fillings(revisions_of(instruments, flow)).original(meaning_of(instruments.of(flow).variables));
+}
+
+}  // namespace punctual

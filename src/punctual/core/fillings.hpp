@@ -1,0 +1,31 @@
+#pragma once
+
+#include <map>
+
+#include "punctual/core/instrument.hpp"
+
+namespace punctual {
+
+/// Whether `fuller` says all that `sparser` does. It may add units where `sparser` leaves them blank.
+bool fills_in(std::span<const Variable> fuller, std::span<const Variable> sparser);
+
+/// Those of a flow's revisions that only filled in blank units, and so changed no value. A blank is filled in once:
+/// after `float`, `float[bar]` and `float` again, `float[kPa]` is a change, since a device may still have bar.
+class Fillings {
+public:
+    /// The oldest first.
+    explicit Fillings(std::span<const FormatRevision> revisions);
+
+    /// The meaning that the row had before any of its units were filled in. Commands are sealed with it, so that a
+    /// valve opens them with its file from before the filling or after.
+    [[nodiscard]] Meaning original(Meaning meaning) const;
+    [[nodiscard]] bool empty() const { return originals_.empty(); }
+
+private:
+    std::map<Meaning, Meaning> originals_;
+};
+
+/// What `Fillings::original` gives for the flow's present row.
+Meaning original_meaning(const Instruments& instruments, FlowId flow);
+
+}  // namespace punctual
