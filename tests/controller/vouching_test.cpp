@@ -25,5 +25,16 @@ TEST_F(Vouching, ACommandSaysWhetherItsControllerHearsAMajority) {
     EXPECT_FALSE(is_cut_off());
 }
 
+TEST_F(Vouching, ANewControllerNeedsNoMajority) {
+    gateways[0].route_cost = 1ms;
+    gateways[1].running = gateways[2].running = false;
+    Seat& seat = add({valve});
+    run_for(5s);
+    seat.controller.take_over(valve);
+    run_for(1s);
+    command(seat);
+    EXPECT_FALSE(gateways[0].commands.at(0).handling.cut_off);
+}
+
 }  // namespace
 }  // namespace punctual::controller_test

@@ -1,6 +1,9 @@
 #include "punctual/controller/delivery/valve_flow.hpp"
 
+#include <fmt/core.h>
+
 #include "punctual/controller/explain/hearsay.hpp"
+#include "punctual/core/valve_verdict.hpp"
 
 namespace punctual::control {
 namespace {
@@ -42,6 +45,10 @@ constexpr Duration receipt_rounding = 6ms;
 
 // A sound flow has to be back within a minute, whatever its period.
 constexpr Duration longest_wait_for_a_command = 45s;
+
+bool comes_of_misses(Cause cause) {
+    return cause == Cause::missing || cause == Cause::budget_spent || cause == Cause::on_trial;
+}
 
 }  // namespace
 
@@ -104,9 +111,11 @@ void ValveFlow::dispatch(Sent command, bool in_charge) {
             served && (around().config.prompt_receipts || pace().last() * (budget_left() - 1) < urgent_budget);
         const bool answers =
             sent.serial <= last_confirmed_ + outage_run || issued <= last_confirmed_issued_ + valve_memory;
+        // Only a valve that has obeyed this term can tell by it that its flash has gone back.
+        const bool obeyed = sent.serial >> term_shift == last_confirmed_ >> term_shift;
         // Nothing that it has yet to hear of can be older than a valve's restart.
-        const bool cut_off =
-            !around().gateways.has_read_past() || now > around().gateways.majority_answered() + valve_memory;
+        const bool cut_off = obeyed && (!around().gateways.has_read_past() ||
+                                        now > around().gateways.majority_answered() + valve_memory);
         around().gateways.send(route->gateway->link, wire::Command{spec().id,
                                                                    sent.serial,
                                                                    sent.payload,
@@ -137,11 +146,20 @@ void ValveFlow::on_arrival(Address /*gateway*/, const Arrival& receipt) {
     if (receipt.serial < last_confirmed_) return;
     last_confirmed_ = receipt.serial;
     last_confirmed_issued_ = found->issued;
+    set_unreadable(false);
+}
+
+void ValveFlow::set_unreadable(bool unreadable) {
+    if (std::exchange(unreadable_, unreadable) == unreadable || !comes_of_misses(admission().cause())) return;
+    admission().enter(around().now, admission().state(), admission().cause());
+    announce();
 }
 
 void ValveFlow::on_proof(const Proof& proof) {
     heard(proof);
     charge_.on_valve(around().now, proof.next_serial);
+    if (const auto verdict = proof.path ? proof.path->verdict : proof.verdict)
+        set_unreadable(verdict == commands_unreadable);
     if (!proof.path) return;
     around().roster.set_via(spec().device, proof.path->via);
     hops_up_ = proof.path->hops;
@@ -196,6 +214,13 @@ std::optional<wire::Claim> ValveFlow::claim() const {
 
 FlowStatus ValveFlow::status() const {
     FlowStatus status = Flow::status();
+    if (unreadable_ && comes_of_misses(status.cause)) {
+        status.blame = spec().device;
+        status.reason = fmt::format(
+            "{0} refuses its commands, whose values, units or key are not those of its file: give it the current "
+            "{0}.device",
+            around().roster.name(spec().device));
+    }
     status.in_charge = charge_.held();
     Lookout lookout(around().now);
     status.vacant = around().last_receipt == never && may_take(lookout);
@@ -229,7 +254,9 @@ void ValveFlow::settle(Lookout& lookout) {
         Sent& first = sent_.front();
         if (!first.outcome) {
             if (!lookout.passed(receipt_due(first))) break;
-            end(first, CommandOutcome::unknown, "no receipt came in time");
+            end(first, CommandOutcome::unknown,
+                unreadable_ ? "no receipt came, and the valve refuses commands that do not fit its .device file"
+                            : "no receipt came in time");
         }
         add_to_window(first.promised && first.outcome != CommandOutcome::confirmed);
         if (first.outcome == CommandOutcome::confirmed) {

@@ -79,6 +79,7 @@ private:
     bool has_let_a_primary_go_first(Lookout& lookout) const;
     void review_charge(Lookout& lookout);
     void take_charge();
+    void set_unreadable(bool unreadable);
     /// Sends the commands that have waited for a bid, or turns them down if it has failed.
     void end_wait_for_bid(Lookout& lookout);
     void dispatch(Sent command, bool in_charge);
@@ -97,6 +98,7 @@ private:
     Charge charge_;
     bool told_in_charge_ = false;
     bool gain_untold_ = false;
+    bool unreadable_ = false;  ///< The valve says that it can't open its commands.
     /// The application has opened a vacant valve, and may command it at once. Those commands wait for the bid.
     bool expects_gain_ = false;
     std::vector<Sent> awaiting_bid_;

@@ -97,12 +97,12 @@ void Valve::on_command(Instant now, Message command, Meaning meaning) {
         const bool fenced = next_serial_ - command.serial > serial_block;
         context_.drops.on_drop(flow_.id, fenced ? DropReason::fenced : DropReason::out_of_order);
         if (fenced) reporter_.hurry(now);
-    } else if (!vouched_ && (command.unvouched || !command.whole_serial)) {
+    } else if (command.unvouched && command.serial >> term_shift > next_serial_ >> term_shift) {
+        // It has obeyed this term and forgotten it, so it may have forgotten a later one too.
         context_.drops.on_drop(flow_.id, DropReason::fenced);
     } else if (place != waiting_.end() && place->serial == command.serial) {
         context_.drops.on_drop(flow_.id, DropReason::duplicate);
     } else {
-        vouched_ = true;
         waiting_.insert(place, {command, meaning});
     }
 }
@@ -141,6 +141,7 @@ void Valve::hand_over(Instant now, const Command& command) {
     if (!takes_over) skipped_.add(now, static_cast<double>(command.serial - next_serial_));
     const bool new_block = command.serial / serial_block != (std::max(fence_, next_serial_) - 1) / serial_block;
     next_serial_ = command.serial + 1;
+    // The seal's meaning may be from before units were filled in, so it is no label for the file's row.
     const Payload payload(command.payload, Label{});
     if (listener_.accepts(flow_.id, payload)) {
         arm_watchdog(now);

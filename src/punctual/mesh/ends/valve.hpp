@@ -10,8 +10,8 @@ namespace punctual::mesh {
 
 /// Where one flow's commands leave the mesh, and their last guard. It hands over a command only if its tag is right,
 /// its deadline has not passed, and its serial is above every earlier one. That also fences an old controller, because
-/// a new one takes over by jumping to higher serials. The flash keeps the fence through a restart. It may have been
-/// lost or restored, so the first command after a start must also be from a controller that hears most gateways.
+/// a new one takes over by jumping to higher serials. The flash keeps the fence through a restart. If it has lost the
+/// term of a controller that was obeyed before, that controller must hear a majority of the gateways.
 class Valve {
 public:
     Valve(Instant now, const FlowSpec& flow, Instant device_started, const EndContext& context,
@@ -71,8 +71,7 @@ private:
     Instant last_expiry_;                 ///< Of the last command.
     Instant armed_at_;
     Instant watchdog_at_ = never;
-    Instant fail_safe_at_ = never;  ///< Set from the watchdog's firing until the application has taken the value.
-    bool vouched_ = false;  ///< Since its start, it has had a command for which a majority of the gateways vouched.
+    Instant fail_safe_at_ = never;     ///< Set from the watchdog's firing until the application has taken the value.
     Verdict verdict_ = Verdict::fits;  ///< Or `commands_unreadable`.
     bool closed_ = false;
 };
