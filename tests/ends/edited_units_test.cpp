@@ -4,6 +4,7 @@
 #include "ends/rig.hpp"
 #include "punctual/core/fillings.hpp"
 #include "punctual/core/valve_verdict.hpp"
+#include "punctual/mesh/ends/grant_issuer.hpp"
 #include "support/known_issue.hpp"
 
 namespace punctual::mesh {
@@ -93,10 +94,20 @@ TEST_F(EditedUnits, ASensorGivesFaultsHoweverManyEditsItsFileIsBehind) {
         edit({units});
         EXPECT_EQ(read(), fault) << units;
     }
+}
+
+TEST_F(EditedUnits, KnownIssueAGatewayThatHasJustStartedDropsTheReadingsOfAVeryOldFileUntilAReport) {
+    edit({"bar"});
+    copy_file();
+    edit({"barg", "kPa", "psi", "Pa"});
+    ASSERT_TRUE(read());
     restart_gateway();
     root->set_directory(lists);
-    for (int second = 0; second < 3; ++second) read();
-    EXPECT_EQ(read(), fault);
+    root->learn_serial(sensor_flow.id, gateway.arrivals.back().serial);
+    const bool handed_on = read().has_value();
+    run_for(grant_answer_wait + 1s);
+    EXPECT_EQ(read(), (Label{.meaning = in("bar"), .outdated = true}));
+    expect_known_issue(handed_on, {.right = true, .at_worst = false});
 }
 
 TEST_F(EditedUnits, AReadingInUnitsThatTheListsHaveNeverHadIsAFault) {

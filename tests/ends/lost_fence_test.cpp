@@ -70,26 +70,54 @@ TEST_F(LostFence, ACountThatLeavesNoRoomForATermKeepsEveryNewControllerOut) {
     EXPECT_EQ(bare.count(), (1 << 30) + 1);
 }
 
-TEST_F(LostFence, AValveWithAnEmptyOrOldFlashFirstObeysOnlyAControllerThatHearsMostGateways) {
+TEST_F(LostFence, AValveWithAnEmptyOrOldFlashObeysAForgottenControllerOnlyIfThatHearsMostGateways) {
     open(valve_flow);
     restart();
     ASSERT_TRUE(obeys(of_term(1, 0), false));
+    const Flash backup = device_flash;
+    ASSERT_TRUE(obeys(of_term(2, 0), false));
     Serial count = 0;
-    for (const Flash& flash : {Flash{}, device_flash}) {
-        ASSERT_TRUE(obeys(of_term(2, ++count), false));
+    for (const Flash& flash : {Flash{}, backup}) {
+        ASSERT_TRUE(obeys(of_term(3, ++count), false));
         device_flash = flash;
         restart();
-        EXPECT_FALSE(obeys(of_term(1, ++count), true));
-        EXPECT_TRUE(obeys(of_term(2, ++count), false));
-        EXPECT_TRUE(obeys(of_term(2, ++count), true));
+        EXPECT_FALSE(obeys(of_term(2, ++count), true));
+        EXPECT_TRUE(obeys(of_term(3, ++count), false));
+        EXPECT_TRUE(obeys(of_term(3, ++count), true));
     }
+}
+
+TEST_F(LostFence, AValveThatRestartsWithItsFlashNeedsNoMajority) {
+    open(valve_flow);
+    for (BootCounter* counter : std::array<BootCounter*, 2>{&device_flash, &bare}) {
+        device_counter = counter;
+        restart();
+        ASSERT_TRUE(obeys(of_term(2, 0), false));
+        restart();
+        EXPECT_FALSE(obeys(of_term(1, 1), true));
+        EXPECT_TRUE(obeys(of_term(2, 1), true));
+    }
+}
+
+TEST_F(LostFence, KnownIssueAFlashRestoredToTheTimeOfAReplacedControllerLetsThatOneIn) {
+    open(valve_flow);
+    restart();
+    ASSERT_TRUE(obeys(of_term(1, 0), false));
+    const Flash backup = device_flash;
+    ASSERT_TRUE(obeys(of_term(2, 0), false));
+    device_flash = backup;
+    restart();
+    expect_known_issue(obeys(of_term(1, 1), true), {.right = false, .at_worst = true});
+    EXPECT_TRUE(obeys(of_term(2, 1), false));
+    EXPECT_FALSE(obeys(of_term(1, 2), true));
 }
 
 TEST_F(LostFence, KnownIssueATakeoverBehindAPartitionIsLostWithTheFlash) {
     open(valve_flow);
     restart();
     ASSERT_TRUE(obeys(of_term(1, 0), false));
-    ASSERT_TRUE(obeys(of_term(2, 0), true));
+    ASSERT_TRUE(obeys(of_term(2, 0), false));  // A term's first command is never marked.
+    ASSERT_TRUE(obeys(of_term(2, 1), true));
     device_flash = {};
     restart();
     const bool obeys_the_earlier = obeys(of_term(1, 1), false);

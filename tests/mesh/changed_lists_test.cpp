@@ -4,7 +4,6 @@
 #include "mesh/fakes.hpp"
 #include "punctual/core/lineage.hpp"
 #include "punctual/mesh/ends/sink.hpp"
-#include "support/known_issue.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -64,12 +63,6 @@ TEST_F(ChangedUnits, AReadingIsLabelledWithThoseOfItsDevicesFile) {
     EXPECT_EQ(log.arrivals[0].payload.label, (Label{.meaning = in("bar"), .outdated = true}));
     ASSERT_TRUE(take(reading_in("kPa", 2)));
     EXPECT_EQ(log.arrivals[0].payload.label, (Label{.meaning = in("kPa"), .limits = ValueRange{0, 10}}));
-}
-
-TEST_F(ChangedUnits, KnownIssueAReadingInUnitsThatTheListsHaveNeverHadIsDroppedAndNotShownAsAFault) {
-    const bool handed_on = take(reading_in("psi", 1)).has_value();
-    ASSERT_TRUE(!handed_on || log.arrivals[0].payload.label.outdated);
-    expect_known_issue(handed_on, {.right = true, .at_worst = false});
 }
 
 TEST_F(ChangedUnits, SpoilNoMergedTagBeforeOrAfterTheDeviceGetsItsFile) {

@@ -29,8 +29,9 @@ void PlainDevice::open_flows(const client::DeviceSetup& before) {
     std::vector<PayloadFormat> readings;
     for (const FlowEntry& flow : device_->setup().flows) {
         const PayloadFormat& format = device_->format(flow.spec.id);
-        if (std::ranges::count(before.flows, flow) == 0 ||
-            before.instruments.of(flow.spec.id).watchdog != format.instrument().watchdog)
+        const Instrument old = before.instruments.of(flow.spec.id);
+        if (std::ranges::count(before.flows, flow) == 0 || old.watchdog != format.instrument().watchdog ||
+            old.variables != format.variables())
             device_->open(flow.spec.id);
         if (flow.spec.direction == Direction::up) readings.push_back(format);
     }
