@@ -18,7 +18,7 @@ All but the last were rejected on paper.
 
 ## The design
 
-- The digest is the payload's `Meaning`. It is part of the cipher's tweak, so a message opens only with the right one. A gateway tries the flow's last four, and a valve only its own.
+- The digest is the payload's `Meaning`. It is part of the cipher's tweak, so a message opens only with the right one. A gateway tries four, the flow's latest and the one that the sensor reports, and a valve only its own.
 - The `Label` is part of `Payload`, and not a field of `Reading`. So `format.unpack(reading.payload)` in a program written for 0.3.0 becomes right when it is built again,
   and no bridge can forget to keep the label with a last value. `pack` sets it, so a program that holds an old format sends commands in the old meaning.
 - A label that is not among the flow's own is ignored on sending, since programs pass one flow's bytes on to another.
@@ -26,10 +26,18 @@ All but the last were rejected on paper.
 - A gateway tries the terms with which the device was last heard first. Wrong terms decipher to noise, and noise that is tried on every reading would fit a serial in the end.
   The code for former deadlines had that flaw. It also forgot those terms at each change of the lists, which spoiled merged tags.
 
+## Blank units
+
+At first a blank counted as a unit, so filling it in stopped the valve. Now `Fillings` traces each revision back to the row whose blanks it filled. Commands are sealed with that original meaning,
+and a gateway gives the label in force to any reading with the same original. Devices' files have their flows' revisions, so both ends work it out alike, with no moment of handover.
+A blank is filled only once, or bar and kPa would be joined through it. Labels stay digests of the row itself, so stored rows keep the units of their time.
+
+To have gateways learn each valve's meaning from its reports was rejected on paper: commands would be lost from the copying of the file until the report.
+
 ## Rows of earlier releases
 
 They have no label. At a flow's first change, `Directory::unlabelled` notes its limits and last revision, and such rows are read by that for good.
-If the flow had two meanings of one size by then, only the distrusted dates could choose. The rows then have their numbers, no units, and a fault that names the candidates.
+If the flow had two meanings of one size by then, blanks aside, only the distrusted dates could choose. The rows then have their numbers, no units, and a fault that names the candidates.
 Limits that were changed under 0.3.0 left no trace, so those in force at the upgrade are used.
 
 Clients of 0.3.0 skip the label, and misread as they did. The rule that a size keeps its layout stays for their sake. Gateways label their commands with the meaning in force.
@@ -37,7 +45,7 @@ Clients of 0.3.0 skip the label, and misread as they did. The rule that a size k
 ## Costs
 
 - A respelt unit or a renamed value now stops a valve, and faults a sensor, until the file is copied. Nothing can tell a respelling from a change.
-- A sensor that gets its file before the gateways get the lists is not heard until they do, and its flow is marked. So is one that is more than three meanings behind.
+- A last value from before a blank was filled in is a fault in the bridges until the flow's next message.
 - A stored row grows by 1 byte, by 5 more if it has values or units, and by up to 10 for limits.
 - A forged tag is tried with up to four meanings times four deadlines.
 
