@@ -50,7 +50,8 @@ TEST(ProofBodies, AReportComesBackWithBoundsNoSmaller) {
     const ProofBody got =
         decode_proof(encode(ProofBody{9, ProofBody::Report{sent, Serial{1} << 63, {}, {300, 7}}})).value();
     EXPECT_EQ(got.beat, 9);
-    const auto& [path, next_serial, sending, boot, state, spare] = got.report.value();
+    const auto& [path, next_serial, sending, boot, state, spare, meaning] = got.report.value();
+    EXPECT_EQ(meaning, Meaning::bare_float);
     EXPECT_EQ(std::tie(boot.count, boot.life), std::tuple(300, 7));
     EXPECT_FALSE(sending);
     EXPECT_EQ(next_serial, Serial{1} << 63);
