@@ -28,7 +28,7 @@ TEST_F(UnreadableCommands, MarkTheValveWithAReasonThatNamesItsFile) {
     run_for(2s);
     EXPECT_THAT(std::string(seat.results.back().why), HasSubstr(".device"));
     report(Verdict::fits);
-    EXPECT_THAT(seat.statuses.back().reason, testing::Not(HasSubstr(".device")));
+    EXPECT_THAT(seat.statuses.back().reason, HasSubstr("did not fit its file"));
 }
 
 }  // namespace

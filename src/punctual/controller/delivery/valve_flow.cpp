@@ -45,6 +45,8 @@ constexpr Duration receipt_rounding = 6ms;
 
 // A sound flow has to be back within a minute, whatever its period.
 constexpr Duration longest_wait_for_a_command = 45s;
+// For this long after a valve has got its file, the commands that it refused explain its mark.
+constexpr Duration refusals_memory = 60s;
 
 bool comes_of_misses(Cause cause) {
     return cause == Cause::missing || cause == Cause::budget_spent || cause == Cause::on_trial;
@@ -150,7 +152,9 @@ void ValveFlow::on_arrival(Address /*gateway*/, const Arrival& receipt) {
 }
 
 void ValveFlow::set_unreadable(bool unreadable) {
-    if (std::exchange(unreadable_, unreadable) == unreadable || !comes_of_misses(admission().cause())) return;
+    if (std::exchange(unreadable_, unreadable) == unreadable) return;
+    if (!unreadable) readable_again_ = around().now;
+    if (!comes_of_misses(admission().cause())) return;
     admission().enter(around().now, admission().state(), admission().cause());
     announce();
 }
@@ -214,12 +218,17 @@ std::optional<wire::Claim> ValveFlow::claim() const {
 
 FlowStatus ValveFlow::status() const {
     FlowStatus status = Flow::status();
-    if (unreadable_ && comes_of_misses(status.cause)) {
+    if (comes_of_misses(status.cause) && (unreadable_ || around().now < readable_again_ + refusals_memory)) {
+        const std::string device = around().roster.name(spec().device);
         status.blame = spec().device;
-        status.reason = fmt::format(
-            "{0} refuses its commands, whose values, units or key are not those of its file: give it the current "
-            "{0}.device",
-            around().roster.name(spec().device));
+        status.reason =
+            unreadable_
+                ? fmt::format(
+                      "{0} refuses its commands, whose values, units or key are not those of its file: give it the "
+                      "current {0}.device",
+                      device)
+                : fmt::format("{} refused commands that did not fit its file: it returns once later ones are on time",
+                              device);
     }
     status.in_charge = charge_.held();
     Lookout lookout(around().now);
@@ -279,6 +288,7 @@ void ValveFlow::add_to_window(bool missed) {
 }
 
 void ValveFlow::on_admitted() {
+    readable_again_ = long_ago;
     // A command's own sending may end the trial. No record can show that it went first, so it is promised.
     for (Sent& sent : sent_) {
         if (sent.issued < around().now - drift_over(0us) || std::exchange(sent.promised, true)) continue;

@@ -107,6 +107,7 @@ private:
     std::uint8_t hops_up_ = UINT8_MAX;  ///< That its receipts take.
     std::deque<Sent> sent_;             ///< From the oldest that has not ended, by serial.
     Serial last_confirmed_ = 0;
+    Instant readable_again_ = long_ago;  ///< When `unreadable_` ended, unless the flow has been admitted since.
     Instant last_issued_ = long_ago;
     Instant last_missed_issued_ = long_ago;
     Instant last_confirmed_issued_ = long_ago;
