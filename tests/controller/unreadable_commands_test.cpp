@@ -27,8 +27,13 @@ TEST_F(UnreadableCommands, MarkTheValveWithAReasonThatNamesItsFile) {
     EXPECT_THAT(seat.statuses.back().reason, HasSubstr(".device"));
     run_for(2s);
     EXPECT_THAT(std::string(seat.results.back().why), HasSubstr(".device"));
+    repeat(20, 1s, [&](int /*turn*/) { report(commands_unreadable); });
+    EXPECT_EQ(seat.state(valve), FlowState::degraded);
     report(Verdict::fits);
-    EXPECT_THAT(seat.statuses.back().reason, HasSubstr("did not fit its file"));
+    EXPECT_THAT(seat.statuses,
+                testing::Contains(testing::Field(&FlowStatus::reason, HasSubstr("did not fit its file"))));
+    repeat(5, 1s, [&](int /*turn*/) { report(Verdict::fits); });
+    EXPECT_EQ(seat.state(valve), FlowState::admitted);
 }
 
 }  // namespace

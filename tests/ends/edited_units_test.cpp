@@ -86,6 +86,13 @@ TEST_F(EditedUnits, AValveSaysThatItCannotReadItsCommandsUntilItHasItsFile) {
     EXPECT_EQ(valves_verdict(), Verdict::fits);
 }
 
+TEST_F(EditedUnits, AValveStopsSayingSoAMinuteAfterItsLastCommand) {
+    edit({"bar"});
+    ASSERT_FALSE(confirm());
+    run_for(62s);
+    EXPECT_EQ(valves_verdict(), Verdict::fits);
+}
+
 TEST_F(EditedUnits, ASensorGivesFaultsHoweverManyEditsItsFileIsBehind) {
     edit({"bar"});
     copy_file();

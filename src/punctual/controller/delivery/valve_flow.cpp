@@ -436,6 +436,7 @@ std::int64_t ValveFlow::doubted(Lookout& lookout) const {
 }
 
 bool ValveFlow::up_to_date() const {
+    if (unreadable_) return false;
     // A miss is found only after the shortest trial would be over. So a later command must show that the way works.
     const Instant next_command =
         std::min(pace().expected(1) + spec().period, last_issued_ + longest_wait_for_a_command);

@@ -14,6 +14,8 @@ constexpr Duration oldest_to_repeat = 1200ms;
 constexpr std::size_t most_to_repeat = 32;
 /// A path with a bound over this could not bring receipts back promptly anyway.
 constexpr Duration slow_way_up = 200ms;
+/// The lists may have been changed back, and a program may send no command until the valve is admitted.
+constexpr Duration verdict_life = 60s;
 
 }  // namespace
 
@@ -69,6 +71,7 @@ Contents Valve::open(const Message& command, Meaning meaning) const {
 }
 
 void Valve::set_verdict(Instant now, Verdict verdict) {
+    judged_at_ = now;
     if (std::exchange(verdict_, verdict) != verdict) reporter_.hurry(now);
 }
 
@@ -243,6 +246,7 @@ std::optional<PathReport> Valve::way_up(Instant now) {
 }
 
 void Valve::report(Instant now) {
+    if (now >= judged_at_ + verdict_life) verdict_ = Verdict::fits;
     const std::optional<PathReport> path = way_up(now);
     if (!path || reporter_.wants_company(now)) return reporter_.send(now, next_serial_, path);
     reporter_.send_heartbeat(now, next_serial_, {.verdict = verdict_});

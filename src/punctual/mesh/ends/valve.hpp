@@ -69,6 +69,7 @@ private:
     Receipts receipts_;                   ///< Those that wait for the next.
     std::vector<Receipt> sent_receipts_;  ///< The last few, unless they have been repeated.
     Instant last_expiry_;                 ///< Of the last command.
+    Instant judged_at_;                   ///< When a command last gave `verdict_`.
     Instant armed_at_;
     Instant watchdog_at_ = never;
     Instant fail_safe_at_ = never;     ///< Set from the watchdog's firing until the application has taken the value.
