@@ -1,8 +1,7 @@
-#include <gtest/gtest-spi.h>
-
 #include <set>
 
 #include "stories/links.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual {
 namespace {
@@ -127,8 +126,8 @@ TEST_F(DeafChannel, KnownIssueOnEveryPlannedChannelCutsTheValveOff) {
     only_the_last = false;
     const FlowId valve = play();
     EXPECT_EQ(arrived(valve, 31s, 35s), 0);
-    EXPECT_NONFATAL_FAILURE(EXPECT_GE(arrived(valve, 50s, 90s), 0.99), "arrived");
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(held(valve, 90s, 90s)), "held");
+    EXPECT_FALSE(held(valve, 90s, 90s)) << "it must at least be marked";
+    expect_known_issue(arrived(valve, 50s, 90s), {.right = testing::Ge(0.99), .at_worst = testing::Ge(0)});
 }
 
 TEST_F(Links, AValveJoinsLastAmongThreeTimesAsManyNeighboursAsATableHolds) {
