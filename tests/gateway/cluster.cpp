@@ -259,6 +259,7 @@ void Cluster::on_client_message(std::size_t gateway, ByteView bytes) {
             handovers.push_back({arrival, now_, synced_on_[arrival.serial].size()});
         }
         proofs.insert(proofs.end(), evidence->proofs.begin(), evidence->proofs.end());
+        routes.insert(routes.end(), evidence->routes.begin(), evidence->routes.end());
     } else {
         if (const auto* offer = std::get_if<wire::CheckpointsOffered>(&message))
             send(gateway, wire::CheckpointsWanted{offer->digests});

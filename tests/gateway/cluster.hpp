@@ -142,6 +142,7 @@ public:
     std::map<Serial, Instant> heard;
     std::vector<Handover> handovers;
     std::vector<Proof> proofs;
+    std::vector<wire::RouteDown> routes;
     std::map<std::size_t, wire::Pulse> pulses;
     std::map<std::size_t, std::optional<wire::StoreMark>> known_lives;
     /// Whatever else the client got, and from which gateway.

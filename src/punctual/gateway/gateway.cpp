@@ -124,6 +124,8 @@ void Gateway::on_wakeup(Instant now) {
 
 Instant Gateway::next_wakeup() const { return std::min(logic_->root.next_wakeup(), logic_->wired.next_wakeup()); }
 
+void Gateway::on_radio_link(Instant now, bool up) { logic_->wired.on_radio_link(now, up); }
+
 void Gateway::revoke(Instant now, const std::vector<std::string>& names) { logic_->wired.revoke(now, names); }
 
 wire::Revoked Gateway::revoked() const { return logic_->wired.revoked(); }

@@ -49,6 +49,8 @@ public:
     void on_wakeup(Instant now) override;
     [[nodiscard]] Instant next_wakeup() const override;
 
+    /// The link to its radios has gone or come back. They count as linked until this says otherwise.
+    void on_radio_link(Instant now, bool up);
     /// Turns the clients of these names away for good, here and at every other gateway.
     void revoke(Instant now, const std::vector<std::string>& names);
     [[nodiscard]] wire::Revoked revoked() const;

@@ -46,11 +46,15 @@ bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, w
                    [&](const wire::Batch& batch) { log.append(batch, BatchLog::Source::peer); },
                    [&](const wire::Synced& synced) { replicator.on_synced(now, synced.id, peer); },
                    [&](const wire::Ping& ping) {
-                       to_peers.send(link,
-                                     wire::Pong{ping.sent_at, ports.wall_clock.utc(now), log.health_as_keeper(now),
-                                                clients.controllers(now), log.is_crowded()});
+                       to_peers.send(link, wire::Pong{ping.sent_at, ports.wall_clock.utc(now),
+                                                      log.health_as_keeper(now), clients.controllers(now),
+                                                      log.is_crowded(), now - plant_started, radios_lost_at != never});
                    },
-                   [&](const wire::Pong& pong) { ring.on_pong(now, peer, pong); },
+                   [&](const wire::Pong& pong) {
+                       plant_started =
+                           std::min(plant_started, now - std::clamp<Duration>(pong.running_for, 0s, oldest_plant));
+                       ring.on_pong(now, peer, pong);
+                   },
                    [&](const wire::Offer& offer) { repair.on_offer(now, peer, offer); },
                    [&](wire::Want& want) { repair.on_want(peer, std::move(want)); },
                    [&](const wire::Page& page) { repair.on_page(now, peer, page); },

@@ -12,6 +12,7 @@ constexpr std::size_t enough_clocks = 3;
 constexpr Duration least_step = 100ms;
 /// Peers follow a step within a few of their pings.
 constexpr Duration step_spreads = 5s;
+constexpr std::size_t remembered_steps = 8;
 
 Duration offset_of(UtcTime utc, Instant at) { return utc.time_since_epoch() - at.time_since_epoch(); }
 
@@ -28,7 +29,8 @@ void PlantClock::update(Instant now, const Ring& ring) {
     }
     if (peers.empty()) return;
     // The clocks may have stepped while this gateway was off, and a reading from before that may come again.
-    if (!std::exchange(compared_, true)) stepped_at_ = now;
+    const bool had_compared = std::exchange(compared_, true);
+    if (!had_compared) stepped_at_ = now;
     std::ranges::sort(peers, std::greater{}, [](const Ring::Member* peer) { return peer->pong.ping_sent_at; });
     std::vector<Reckoning> samples{own_reckoning(now)};
     // After a pause or a partition nobody answers, but what they said last still holds.
@@ -49,7 +51,11 @@ void PlantClock::update(Instant now, const Ring& ring) {
     distances.reserve(samples.size());
     for (const Reckoning sample : samples) distances.push_back(std::chrono::abs(sample.offset - offset) + sample.error);
     std::ranges::sort(distances);
-    if (std::chrono::abs(offset - last) > least_step) stepped_at_ = now;
+    if (had_compared && std::chrono::abs(offset - last) > least_step) {
+        stepped_at_ = now;
+        if (steps_.size() == remembered_steps) steps_.erase(steps_.begin());
+        steps_.push_back({utc(now), offset - last});
+    }
     reckoning_ = {offset, distances[distances.size() / 2]};
 }
 

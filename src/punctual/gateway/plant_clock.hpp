@@ -5,6 +5,7 @@
 
 #include "punctual/gateway/config.hpp"
 #include "punctual/gateway/ring.hpp"
+#include "punctual/wire/control.hpp"
 
 namespace punctual {
 
@@ -37,6 +38,7 @@ public:
     /// Whether a peer may have labelled that moment by a time of day from the other side of a step. Just after
     /// a start, that can't be ruled out.
     [[nodiscard]] bool stepped_near(Instant at) const;
+    [[nodiscard]] const std::vector<wire::DateStep>& steps() const { return steps_; }
 
 private:
     [[nodiscard]] Reckoning own_reckoning(Instant now) const;
@@ -45,6 +47,7 @@ private:
     double drift_;
     Reckoning reckoning_;
     bool compared_ = false;
+    std::vector<wire::DateStep> steps_;
     Instant stepped_at_ = Instant::min();
 };
 

@@ -44,6 +44,8 @@ struct WiredSide::Parts {
     void spread_directory(Instant now);
     /// Why devices should not send here; empty if they may.
     [[nodiscard]] std::string obstacle(Instant now) const;
+    /// Its radios have been out of reach for more than a moment, and a peer with radios can take its devices.
+    [[nodiscard]] bool is_mute(Instant now) const;
 
     void on_peer_link(Instant now, LinkId link, Address peer);
     /// Returns false if the message makes no sense.
@@ -92,7 +94,10 @@ struct WiredSide::Parts {
     wire::SerialBlocks unshared_blocks;
     FadingRate load{3s};
     std::uint64_t arrivals_in_load = 0;
-    Instant started_at;
+    /// A controller only needs to tell a cold start from a running plant.
+    static constexpr Duration oldest_plant = 1h;
+    Instant plant_started;  ///< Some gateway has been running ever since.
+    Instant radios_lost_at = never;
     Instant tick_at;
     Instant share_at;
 };

@@ -39,7 +39,7 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
                       quorum,
                       std::bind_front(&ListsExchange::take_change, &lists),
                       [this] { return checkpoints.flows_used(); }}),
-      started_at(now),
+      plant_started(now),
       tick_at(now),
       share_at(now) {
     for (const auto& [name, note] : notes_at_start) {
@@ -201,9 +201,17 @@ void WiredSide::Parts::spread_directory(Instant now) {
     checkpoints.on_directory(now);
 }
 
+bool WiredSide::Parts::is_mute(Instant now) const {
+    // Time to dial again, within the 600 ms for which a gateway may call itself ready too long.
+    constexpr Duration brief_break = 500ms;
+    const auto has_radios = [now](const Ring::Member& peer) { return peer.answers(now) && !peer.pong.lacks_radios; };
+    return radios_lost_at <= now - brief_break && std::ranges::any_of(ring.others(), has_radios);
+}
+
 std::string WiredSide::Parts::obstacle(Instant now) const {
     std::string why = why_not_ready(now, log, ring);
     if (!why.empty()) return why;
+    if (is_mute(now)) return "it has no link to its radios";
     if (!boots.on_air()) return "it keeps off the air until other gateways confirm its boot counter";
     // Its lists may still have a device that has been revoked since.
     if (quorum.whole() || quorum.has_answered()) return {};
@@ -233,8 +241,10 @@ void WiredSide::on_proof(Instant now, const Proof& proof) {
 }
 
 void WiredSide::on_route_down(Instant now, FlowId flow, const std::optional<PathReport>& path, Duration cost) {
-    parts_->clients.add(now, wire::RouteDown{flow, path, cost});
+    parts_->clients.add(now, wire::RouteDown{flow, parts_->is_mute(now) ? std::nullopt : path, cost});
 }
+
+void WiredSide::on_radio_link(Instant now, bool up) { parts_->radios_lost_at = up ? never : now; }
 
 void WiredSide::on_serial_news(FlowId flow, Serial serial) {
     parts_->keep_block_of({flow, serial});

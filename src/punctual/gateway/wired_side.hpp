@@ -67,6 +67,8 @@ public:
     void on_written(Instant now, const std::optional<std::string>& error) override;
     void on_read(Instant now, const std::vector<StoreEntry>& entries) override;
 
+    /// The link to its radios has gone or come back. They count as linked until this says otherwise.
+    void on_radio_link(Instant now, bool up);
     /// Turns the clients of these names away for good, here and at every other gateway.
     void revoke(Instant now, const std::vector<std::string>& names);
     [[nodiscard]] wire::Revoked revoked() const;

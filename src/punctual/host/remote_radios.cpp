@@ -134,6 +134,7 @@ void RemoteRadios::send_beat() {
 
 void RemoteRadios::begin() {
     usable_ = true;
+    on_link_(true);
     for (const auto& proxy : proxies_) proxy->restore();
 }
 
@@ -183,6 +184,7 @@ void RemoteRadios::on_event(const RadioEvent& event) {
 void RemoteRadios::on_close() {
     beat_timer_.cancel();
     if (!std::exchange(usable_, false)) return;
+    on_link_(false);
     std::vector<std::size_t> cut_short;
     for (std::size_t i = 0; i < proxies_.size(); ++i) {
         if (proxies_[i]->end_transmission()) cut_short.push_back(i);

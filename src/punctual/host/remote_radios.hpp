@@ -26,6 +26,8 @@ public:
     [[nodiscard]] std::vector<Radio*> radios();
     /// Call it before the loop runs.
     void serve(RadioHost& host) { host_ = &host; }
+    /// `on_link` is told whenever the radios become usable, or cease to be. They start unusable.
+    void watch_link(std::function<void(bool up)> on_link) { on_link_ = std::move(on_link); }
     /// Closes the link for good. The host hears nothing more.
     void let_go();
 
@@ -57,6 +59,7 @@ private:
     Address address_;
     double drift_ppm_;
     RadioHost* host_ = nullptr;
+    std::function<void(bool up)> on_link_ = [](bool /*up*/) {};
     std::vector<std::unique_ptr<Proxy>> proxies_;
     bool usable_ = false;
     bool centres_times_ = false;

@@ -33,6 +33,13 @@ struct DiskReport {
     static auto fields(auto& self) { return std::tie(self.sync, self.error, self.wait); }
 };
 
+/// The time of day by which a gateway dates rows has leapt, forward or back.
+struct DateStep {
+    UtcTime from;
+    Duration by{};
+    static auto fields(auto& self) { return std::tie(self.from, self.by); }
+};
+
 /// A gateway's clock beat. A controller's is a plain ClockBeat.
 struct Pulse {
     ClockBeat beat;
@@ -44,16 +51,18 @@ struct Pulse {
     std::vector<std::uint64_t> stopped;
     std::uint32_t load = 0;         ///< The readings and receipts that it has lately heard each second.
     std::optional<StoreMark> mark;  ///< Of its store, once it has checked the one in the `Hello`.
-    Duration running_for{};
+    Duration running_for{};         ///< Since the plant last had no gateway running, as far as this one knows.
     /// The time of day by which it dates rows, once it has a peer's clock to compare. Most clocks are within the error.
     std::optional<UtcTime> date;
     Duration date_error{};
     /// Of the peers that take its copies. The controller may not be served by those, and yet be given their rows.
     std::vector<StoreMark> peers_marks;
-    std::string renewal_warning;  ///< As in `FolderSecrets`.
+    std::string renewal_warning;       ///< As in `FolderSecrets`.
+    std::vector<DateStep> date_steps;  ///< The last few since it started, oldest first.
     static auto fields(auto& self) {
         return std::tie(self.beat, self.ready, self.trouble, self.disk, self.stopped, self.load, self.mark,
-                        self.running_for, self.date, self.date_error, self.peers_marks, self.renewal_warning);
+                        self.running_for, self.date, self.date_error, self.peers_marks, self.renewal_warning,
+                        self.date_steps);
     }
 };
 
@@ -91,7 +100,7 @@ struct Grants {
     static auto fields(auto& self) { return std::tie(self.grants); }
 };
 
-/// Says that a controller is in charge of a valve. The fields after the serial are for observers to show.
+/// Says that a controller is in charge of a valve. The fields from `state` to `q` are for observers to show.
 struct Claim {
     FlowId flow{};
     Serial next_serial = 0;
@@ -101,9 +110,10 @@ struct Claim {
     std::optional<Duration> bound;
     Duration deadline{};  ///< The <D, q> in force.
     double q = 0;
+    bool stranded = false;  ///< It has no way to the valve, so a controller that has one may take over.
     static auto fields(auto& self) {
         return std::tie(self.flow, self.next_serial, self.state, self.cause, self.budget_left, self.bound,
-                        self.deadline, self.q);
+                        self.deadline, self.q, self.stranded);
     }
 };
 

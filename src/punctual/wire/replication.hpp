@@ -58,9 +58,12 @@ struct Pong {
     UtcTime utc;  ///< The sender's own time of day, uncorrected.
     DiskHealth disk = DiskHealth::good;
     std::vector<HeardController> controllers;
-    bool crowded = false;  ///< Its disk is so full that it trims for room, or soon will.
+    bool crowded = false;    ///< Its disk is so full that it trims for room, or soon will.
+    Duration running_for{};  ///< As in `Pulse`.
+    bool lacks_radios = false;
     static auto fields(auto& self) {
-        return std::tie(self.ping_sent_at, self.utc, self.disk, self.controllers, self.crowded);
+        return std::tie(self.ping_sent_at, self.utc, self.disk, self.controllers, self.crowded, self.running_for,
+                        self.lacks_radios);
     }
 };
 

@@ -86,6 +86,8 @@ GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const
     gateway_.follow(secrets_.read());
     keep_mark();
     radios_.serve(gateway_);
+    gateway_.on_radio_link(clock.now(), false);
+    radios_.watch_link([this](bool up) { gateway_.on_radio_link(waker_.clock().now(), up); });
     wire_.serve(gateway_);
     if (settings.metrics) metrics_ = std::make_unique<MetricsServer>(*settings.metrics, name_);
     links_due_.set_after(0s);

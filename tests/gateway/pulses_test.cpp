@@ -1,0 +1,68 @@
+// What a gateway's pulses say of the plant's age, its clock and its radios.
+#include <gmock/gmock.h>
+
+#include "gateway/cluster.hpp"
+
+namespace punctual::testing {
+namespace {
+
+TEST(Pulses, GiveThePlantsAgeThoughEveryGatewayHasRestartedInTurn) {
+    Cluster cluster(3);
+    cluster.run_for(60s);
+    for (std::size_t gateway = 0; gateway < 3; ++gateway) {
+        cluster.power_off(gateway);
+        cluster.start(gateway);
+        cluster.run_for(1s);
+    }
+    for (const auto& [gateway, pulse] : cluster.pulses) EXPECT_GT(pulse.running_for, 60s);
+    for (std::size_t gateway = 0; gateway < 3; ++gateway) cluster.power_off(gateway);
+    for (std::size_t gateway = 0; gateway < 3; ++gateway) cluster.start(gateway);
+    cluster.run_for(1s);
+    EXPECT_LE(cluster.pulses.at(0).running_for, 1s);
+}
+
+TEST(Pulses, TellOfAStepOnlyIfMostClocksTookIt) {
+    Cluster cluster(3);
+    cluster[1].clock_step = 1h;
+    cluster.run_for(2s);
+    EXPECT_THAT(cluster.pulses.at(0).date_steps, ::testing::IsEmpty());
+    const UtcTime before = cluster.utc();
+    cluster[2].clock_step = 1h;
+    cluster.run_for(2s);
+    const std::vector<wire::DateStep>& steps = cluster.pulses.at(0).date_steps;
+    ASSERT_EQ(steps.size(), 1);
+    EXPECT_LT(abs(steps[0].from - before), 2s);
+    EXPECT_LT(abs(steps[0].by - 1h), 10ms);
+}
+
+void set_radio_link(Cluster& cluster, std::size_t gateway, bool up) {
+    cluster.act(gateway, [up](WiredSide& side, Instant now) { side.on_radio_link(now, up); });
+}
+
+TEST(Pulses, OfAGatewayThatHasLostItsRadiosSaySoAndItOffersNoWayDown) {
+    Cluster cluster(3);
+    set_radio_link(cluster, 0, false);
+    cluster.run_for(1s);
+    EXPECT_FALSE(cluster.pulses.at(0).ready);
+    EXPECT_THAT(cluster.pulses.at(0).trouble, ::testing::HasSubstr("radios"));
+    EXPECT_FALSE(cluster[0].serving);
+
+    cluster.act(0, [](WiredSide& side, Instant now) { side.on_route_down(now, valve, PathReport{}, 10ms); });
+    cluster.run_for(200ms);
+    ASSERT_EQ(cluster.routes.size(), 1);
+    EXPECT_FALSE(cluster.routes[0].path);
+
+    set_radio_link(cluster, 0, true);
+    cluster.run_for(200ms);
+    EXPECT_TRUE(cluster.pulses.at(0).ready && cluster[0].serving);
+}
+
+TEST(Pulses, StayReadyWhileNoGatewayHasRadios) {
+    Cluster cluster(3);
+    for (std::size_t gateway = 0; gateway < 3; ++gateway) set_radio_link(cluster, gateway, false);
+    cluster.run_for(2s);
+    EXPECT_TRUE(cluster.pulses.at(0).ready);
+}
+
+}  // namespace
+}  // namespace punctual::testing
