@@ -11,7 +11,7 @@ One or two plants shared three busy cores. * is two radios a gateway. Only 9715 
 | | 9712* | `stalled`, and `not_returned` for one slow sensor |
 | | 9714*, 9715 | none |
 | the second checker | 9811, 9812*, 9813, 9816, 9817* | none |
-| | 9814* | a gateway that died just after refusing a client read `not_ready`, and `lost` only after 2.8 s. Open, with no test |
+| | 9814* | a gateway that died just after refusing a client read `not_ready`, and `lost` only after 2.8 s. Fixed: `RefusingGateway.*` |
 | | 9815 | two gateways' first states were not recorded, probably since that checker subscribes after it connects |
 
 ## The first check's finds

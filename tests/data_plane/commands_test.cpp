@@ -1,4 +1,5 @@
 #include "data_plane/plans.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -79,6 +80,29 @@ TEST(Commands, ThatLoseTheirFitAtAGatewayAndExpireCostTheValveItsVerdict) {
     });
     EXPECT_LT(rig.on_time(valve), 0.5);
     EXPECT_NE(rig.ways_down[valve].value().verdict, Verdict::fits);
+}
+
+TEST(Commands, KnownIssueOnesThatLoseTheirFitAtARelayAndExpireLeaveTheValveItsVerdict) {
+    Rig rig(4);
+    rig.valves[valve] = {
+        .id = valve, .direction = Direction::down, .period = 1s, .deadline = 60ms, .q = 0.6, .priority = 1};
+    Sketch sketch(4);
+    for (int window = 0; window < 10; ++window) {
+        const bool first_hop = window % 5 == 0;
+        sketch.window(first_hop ? 0 : 1, first_hop ? 1 : 2 + window % 2, Use::down, static_cast<Tick>(33 * window), 0,
+                      30);
+    }
+    sketch.route(valve, {0, 1, 2});
+    sketch.route(other_valve, {0, 1, 3});
+    rig.start(sketch.plan);
+    int count = 0;
+    rig.repeat(400us, 4s, [&] {
+        if (count++ % 250 == 0) rig.send(0, valve, {60ms, 2, 1, Kind::command});
+        rig.send(1, other_valve, {200ms, 0, 0, Kind::command});
+    });
+    ASSERT_LT(rig.on_time(valve), 0.5);
+    const bool fits = rig.ways_down[valve].value().verdict == Verdict::fits;
+    expect_known_issue(fits, {.right = testing::IsFalse(), .at_worst = testing::IsTrue()});
 }
 
 TEST(Commands, ForADeadValveAreSeldomTried) {

@@ -2,6 +2,7 @@
 
 #include "ends/rig.hpp"
 #include "punctual/mesh/ends/grant_issuer.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -160,6 +161,25 @@ TEST_F(Issuer, AsksLessAndLessForTheSerialOfADeviceWithAnOutdatedKey) {
     int asks = 0;
     for (const Instant end = now + 1min; now < end; now += 100ms) asks += issuer.on_refused(now, flow) ? 1 : 0;
     EXPECT_EQ(asks, 6);
+}
+
+TEST_F(Issuer, KnownIssueABusyGatewayTakesMinutesToTellAHundredSensorsOfTheirMarks) {
+    constexpr int sensors = 100;
+    constexpr double busy_rate = 1000;
+    issuer = GrantIssuer(0, busy_rate);
+    const auto states_told_in_a_round = [&] {
+        int told = 0;
+        for (int id = 0; id < sensors; ++id, now += 500us) {
+            issuer.on_traffic(now, Direction::up);
+            told += issuer.on_message(now, {.flow = static_cast<FlowId>(id)}) ? 1 : 0;
+        }
+        return told;
+    };
+    while (now < start + 10s) states_told_in_a_round();
+    for (int id = 0; id < sensors; ++id) issuer.set({static_cast<FlowId>(id), degraded});
+    const Instant marked = now;
+    for (int told = 0; told < sensors && now < marked + 5min;) told += states_told_in_a_round();
+    expect_known_issue(to_seconds(now - marked), {.right = testing::Le(15), .at_worst = testing::Le(210)});
 }
 
 TEST_F(Issuer, RationsStatesButNeverWordOfSpareness) {

@@ -3,6 +3,7 @@
 #include "gateway/lost_disks.hpp"
 #include "punctual/core/lineage.hpp"
 #include "punctual/gateway/stored_format.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::testing {
 namespace {
@@ -393,6 +394,15 @@ TEST_F(RenamingOneOfThree, AndAnotherBeforeItHasRunIsALoss) {
     rename(2, 4);
     for (const std::size_t gateway : {0, 3}) restart(gateway);
     for (const std::size_t gateway : {0, 3, 4}) EXPECT_GT(custody(gateway).loss.count, 0) << gateway;
+}
+
+TEST_F(RenamingOneOfThree, KnownIssueTwoInHasteSpendTheBudgetsThoughTheThirdHasEveryCheckpoint) {
+    for (const std::size_t gateway : {0, 1, 2}) cluster.send(gateway, wire::Checkpoints{{{sensor, 9, {1}}}});
+    cluster.run_for(200ms);
+    rename(1, 3);
+    rename(2, 4);
+    for (const std::size_t gateway : {0, 3}) restart(gateway);
+    expect_known_issue(custody(0).loss.count, {.right = ::testing::Eq(0U), .at_worst = ::testing::Le(1U)});
 }
 
 struct OfFive : Custody {

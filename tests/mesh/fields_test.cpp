@@ -4,6 +4,7 @@
 #include "punctual/mesh/frame/message_key.hpp"
 #include "punctual/mesh/frame/proof_body.hpp"
 #include "punctual/mesh/frame/short_time.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -43,6 +44,13 @@ TEST(Messages, QIsRoundedUpToAClass) {
         EXPECT_GE(q_classes.at(message.q_class), std::min(q, q_classes.back()));
         EXPECT_TRUE(message.q_class == 0 || q_classes.at(message.q_class - 1) < q);
     }
+}
+
+TEST(Messages, KnownIssueAQAboveTheHighestClassIsRoundedDown) {
+    FlowSpec flow = sensor_flow;
+    flow.q = 0.9999;
+    const Message message = make_message(Kind::reading, flow, 1, numbered(1), start, MessageKey(Key{}));
+    expect_known_issue(q_classes.at(message.q_class), {.right = testing::Ge(flow.q), .at_worst = testing::Ge(0.999)});
 }
 
 TEST(ProofBodies, AReportComesBackWithBoundsNoSmaller) {
