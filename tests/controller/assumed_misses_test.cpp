@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "controller/sensor_bench.hpp"
 #include "punctual/core/random.hpp"
+#include "support/known_issue.hpp"
 
 // A miss that was only assumed is given back once evidence shows that it did not happen, and a real one never is.
 namespace punctual::controller_test {
@@ -167,6 +167,37 @@ TEST_F(GasDetector, NorIfItRestartsWhileNoControllerRuns) {
     expect_whole_budget();
 }
 
+/// A reading is on its way as the controller exits, and is dated just after the gateways' clocks have stepped forward.
+struct SteppedClocks : GasDetector {
+    void miss_a_reading() {
+        run_until_due_in(0ms);
+        const wire::DateStep step{UtcTime{now.time_since_epoch()}, 3s};
+        gateways[0].rows.push_back({pressure, RowKind::arrival, next_serial[pressure], step.from + step.by});
+        heard = false;
+        run(tick);
+        ASSERT_EQ(missed, 1);
+        exit_controller();
+        date_step = step;
+        heard = true;
+    }
+    int charged_by_successor() {
+        start_controller();
+        run(60s);
+        return charged();
+    }
+};
+
+TEST_F(SteppedClocks, GiveNoRealMissBack) {
+    miss_a_reading();
+    EXPECT_EQ(charged_by_successor(), 1);
+}
+
+TEST_F(SteppedClocks, KnownIssueGiveItBackOnceEveryGatewayHasRestarted) {
+    miss_a_reading();
+    remembers_date_step = false;
+    expect_known_issue(charged_by_successor(), {.right = testing::Eq(1), .at_worst = testing::Eq(0)});
+}
+
 /// A controller of 0.2.0 exits, and leaves checkpoints without a date.
 struct Upgrade : GasDetector {
     /// As 0.2.0 leaves it at a planned exit: no misses, and one reading open, or two in an alarm.
@@ -230,7 +261,7 @@ TEST_F(Upgrade, LimitCostsAnAssumedMissIfNoFlowIsFaster) {
     const int charge = charged_afterwards();
     ASSERT_LE(charge, 2) << "the checkpoint allows for two readings, in an alarm";
     ASSERT_TRUE(charge == 0 || status().reason.find("only assumed") != std::string::npos) << status().reason;
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(charge, 0), "charge");
+    expect_known_issue(charge, {.right = testing::Eq(0), .at_worst = testing::AnyOf(1, 2)});
 }
 
 TEST_F(GasDetector, NorByDeathsOfItsControllerBetweenReadings) {
@@ -361,7 +392,7 @@ TEST(AssumedMisses, KnownIssueStayForASensorsFirstReadingThatIsLostAfterAMark) {
     plant.heard = true;
     plant.run(60s);
     ASSERT_EQ(plant.missed, 0);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(plant.charged(), 0), "charged");
+    expect_known_issue(plant.charged(), {.right = testing::Eq(0), .at_worst = testing::Eq(1)});
 }
 
 TEST(SmallBudget, IsNotTheStatedCauseIfEveryCommandIsLost) {

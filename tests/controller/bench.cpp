@@ -116,7 +116,7 @@ void Bench::tell(const wire::ToController& message) {
     for (Seat& seat : seats_) {
         std::uint16_t first = 0;
         while (first < gateway_count && (!gateways[first].running || seat.deaf_to.contains(LinkId{first}))) ++first;
-        if (first < gateway_count) post(seat, LinkId{first}, message);
+        if (first < gateway_count) post(seat, heard_only_by.value_or(LinkId{first}), message);
     }
 }
 
@@ -232,10 +232,12 @@ void Bench::pulse() {
             const auto echo = seat.echoes_.find(LinkId{i});
             if (!gateway.running || echo == seat.echoes_.end()) continue;
             wire::Pulse word{{now, echo->second}, gateway.ready, gateway.ready ? "" : "no peer"};
+            word.disk = gateway.disk;
             word.stopped = gateway.saw_stop;
             word.mark = gateway.mark;
             word.peers_marks = gateway.peers_marks;
-            if (gateway.gives_date) word.date = UtcTime{now.time_since_epoch()};
+            if (gateway.gives_date) word.date = UtcTime{now.time_since_epoch()} + (date_step ? date_step->by : 0us);
+            if (date_step && remembers_date_step) word.date_steps = {*date_step};
             post(seat, LinkId{i}, word);
             if (!whole_second || !gateway.route_cost) continue;
             post(seat, LinkId{i},

@@ -75,6 +75,7 @@ struct FakeGateway {
     std::vector<wire::StoreMark> peers_marks;
     std::vector<wire::StoreMark> marks;  ///< From the last `Hello`.
     wire::Custody custody;
+    wire::DiskReport disk;
 };
 
 class Bench {
@@ -103,7 +104,10 @@ public:
     std::vector<FakeGateway> gateways{gateway_count};
     std::map<FlowId, Serial> next_serial;
     std::map<FlowId, wire::Checkpoint> checkpoints;
-    Duration wire_lag{};  ///< Of all that goes to the controllers.
+    Duration wire_lag{};                      ///< Of all that goes to the controllers.
+    std::optional<LinkId> heard_only_by;      ///< The one gateway that `tell` may use.
+    std::optional<wire::DateStep> date_step;  ///< That all the gateways' clocks have taken.
+    bool remembers_date_step = true;
     bool passes_claims = true;
     bool valve_alive = true;
     /// What a receipt says of its command's delay: at least this, and at most `receipt_uncertainty` more.

@@ -100,6 +100,21 @@ TEST_F(Delivery, AReadingThatMayHaveBeenSampledAfterClosingIsAMiss) {
     EXPECT_EQ(seat.controller.status(pressure).budget_left, seat.controller.status(pressure).budget - 1);
 }
 
+TEST_F(Delivery, AReadingThatWasStillInTheMeshAtTheClosingIsHandedOver) {
+    admit(seat, pressure);
+    prove(pressure, PathReport{.hops = 3});
+    seat.readings.clear();
+    run_for(100ms);
+    seat.controller.close(pressure);
+    const Instant closed = now;
+    run_for(40ms);
+    const Serial first = next_serial[pressure];
+    tell(wire::Evidence{.arrivals = {{pressure, first, payload_of(0), closed - 50ms, 85ms},
+                                     {pressure, first + 1, payload_of(0), closed - 1ms, 36ms}}});
+    run_for(1s);
+    EXPECT_THAT(seat.serials(), ElementsAre(first));
+}
+
 TEST_F(Delivery, AReadingWaitsNoLongerThanTheLostOnesDeadline) {
     repeat(3, 50ms, [&](int i) { sample(pressure, i == 1 ? std::nullopt : std::optional(10ms)); });
     run_for(1s);

@@ -42,5 +42,16 @@ TEST(QueuedReadings, ABacklogThatCouldOverdrawTheBudgetMarksTheFlowUntilItIsGone
     EXPECT_EQ(seat.state(pressure), FlowState::admitted);
 }
 
+TEST(QueuedReadings, AreNamedInTheMarkThatTheyCause) {
+    Bench bench;
+    Seat& seat = bench.add({pressure});
+    bench.admit(seat, pressure);
+    seat.controller.queued(pressure, 1);
+    bench.repeat(100, 50ms, [&](int) { bench.sample(pressure); });
+    const FlowStatus mark = seat.marks(pressure).at(0);
+    EXPECT_NE(mark.reason.find("wait for the program"), std::string::npos) << mark.reason;
+    EXPECT_FALSE(mark.blame);
+}
+
 }  // namespace
 }  // namespace punctual::controller_test

@@ -26,6 +26,8 @@ constexpr Duration rest_between_rounds = 1ms;
 constexpr Duration blocking = 1ms;
 // After a break, the gateways' answers come one after another.
 constexpr Duration all_answer_within = 1s;
+// With the age of the last answer before it, a pause this long can outlast the gateways' lease.
+constexpr Duration long_stall = 1s;
 
 void keep_old_pair(control::Flow& flow, FlowSpec& wanted, Instruments& instruments, std::string obstacle) {
     if (obstacle.empty()) return;
@@ -62,6 +64,10 @@ Controller::Logic::Logic(Instant now, const ControllerConfig& config, const Dire
 
 void Controller::Logic::advance(Instant now) {
     around.thawing = now - around.now > control::notice;
+    if (now - around.now > long_stall) {
+        around.stall = now - around.now;
+        around.stall_ended = now;
+    }
     around.now = std::max(around.now, now);
     if (next_gateway_review_ <= around.now) review_gateways();
     flows.review_due();
@@ -106,6 +112,7 @@ void Controller::Logic::handle(GatewayLink& from, const wire::Pulse& pulse) {
     const bool had_read = around.gateways.has_read_past();
     from.date = pulse.date;
     from.date_error = pulse.date_error;
+    from.date_steps = pulse.date_steps;
     if (around.gateways.on_pulse(around.now, from, pulse)) flows.on_return();
     if (around.gateways.has_read_past() != had_read && around.gateway_trouble == Cause::none) {
         flows.save_all();
@@ -135,7 +142,9 @@ void Controller::Logic::handle(GatewayLink& from, const wire::Evidence& evidence
     }
     for (const Proof& proof : evidence.proofs) {
         if (control::Flow* found = flows.find(proof.flow)) {
-            around.outages.came_by(around.now, found->spec().device, from.gateway);
+            // A gateway that is not ready carries no device, though it may overhear one.
+            if (from.ready || around.gateway_of(found->spec().device) == nullptr)
+                around.outages.came_by(around.now, found->spec().device, from.gateway);
             if (proof.boot)
                 around.roster.on_boot_report(around.now, found->spec().device, *proof.boot, proof.sent_after);
             found->on_proof(proof);

@@ -201,8 +201,9 @@ Cause Flow::await_escrow(Lookout& lookout) {
         return Cause::none;
     // A slow flow is ready only while its news is fresh, and a distant gateway's answer may come between such times.
     ready_until_ = std::max(around_.now + stays_ready, lease_.end());
-    return around_.saving_since != never && lookout.passed(around_.saving_since + cut_off_after) ? Cause::no_replica
-                                                                                                 : Cause::on_trial;
+    const Duration answer_due = cut_off_after + 2 * around_.gateways.long_wire();
+    return around_.saving_since != never && lookout.passed(around_.saving_since + answer_due) ? Cause::no_replica
+                                                                                              : Cause::on_trial;
 }
 
 bool Flow::outruns_escrow(Lookout& lookout) const {
@@ -229,6 +230,10 @@ Cause Flow::own_trouble(Lookout& lookout) {
     if (!lease_.ever_heard()) return Cause::never_heard;
     if (lookout.passed(lease_.end() - around_.config.lateness))
         return path_.shed() && !lookout.passed(lease_.heard() + shed_silence) ? Cause::shed : Cause::device_silent;
+    // Heartbeats need no disk and have no deadline, so they also come by a gateway that can deliver nothing in time.
+    const std::optional<Address> gateway = around_.outages.gateway_of(spec_.device);
+    if (gateway && around_.gateways.stores_nothing(lookout, *gateway)) return Cause::device_silent;
+    if (around_.too_far_gateway(spec_) != nullptr) return Cause::missing;
     const bool admitted = admission_.admitted();
     // What a gateway takes with it says nothing of the path that is left. It still costs budget and balance.
     const bool failing_over = admitted && around_.gateways.failing_over(around_.now);
@@ -479,7 +484,8 @@ void Flow::review_culprit() {
     // A lost gateway that is named as the cause is withdrawn at once. Other news waits, to keep the history short.
     const bool withdrawn =
         diagnosis_.fault && diagnosis_.fault->cause == Cause::gateway_lost && found.fault != diagnosis_.fault;
-    const bool due = (hears || found.fault != diagnosis_.fault) && around_.now >= admission_.since() + shortest_mark;
+    const bool new_facts = found.fault != diagnosis_.fault || found.stall != diagnosis_.stall;
+    const bool due = (hears || new_facts) && around_.now >= admission_.since() + shortest_mark;
     if (!withdrawn && !due) return;
     admission_.enter(around_.now, admission_.state(), admission_.cause());
     announce();

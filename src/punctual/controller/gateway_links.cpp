@@ -39,10 +39,12 @@ void GatewayLinks::add(Instant now, LinkId link, Address gateway, wire::Hello he
     std::erase_if(links_, [&](const GatewayLink& old) { return old.gateway == gateway; });
     const auto place =
         std::find_if(links_.begin(), links_.end(), [&](const GatewayLink& other) { return other.gateway > gateway; });
-    const auto added = links_.insert(
-        place,
-        GatewayLink{
-            .link = link, .gateway = gateway, .clock = PeerClock(worst_clock_ppm), .linked_at = now, .pulse_at = now});
+    const auto added = links_.insert(place, GatewayLink{.link = link,
+                                                        .gateway = gateway,
+                                                        .clock = PeerClock(worst_clock_ppm),
+                                                        .linked_at = now,
+                                                        .pulse_at = now,
+                                                        .ready_at = now});
     for (const auto& [address, mark] : marks_) hello.marks.push_back(mark);
     for (const auto& [address, mark] : second_hand_marks_) hello.marks.push_back(mark);
     send(link, hello);
@@ -109,6 +111,7 @@ void GatewayLinks::on_directory(const Directory& directory) {
 bool GatewayLinks::on_pulse(Instant now, GatewayLink& from, const wire::Pulse& pulse) {
     if (from.clock.on_beat(now, pulse.beat)) send(from.link, from.clock.beat(now));
     from.pulse_at = now;
+    from.lag.on_pulse(now, pulse.beat);
     from.ready = pulse.ready;
     from.trouble = pulse.trouble;
     if (!from.gave_lists && !from.trouble.empty() && now - from.linked_at > longest_hold)
@@ -127,6 +130,10 @@ bool GatewayLinks::on_pulse(Instant now, GatewayLink& from, const wire::Pulse& p
     }
     // A pulse may have lain in a socket. It is only as fresh as the beat of ours that it answers.
     const Instant answered = from.clock.answered().value_or(long_ago);
+    if (pulse.ready) from.ready_at = from.current_to();
+    Unbroken& listening = listening_[from.gateway];
+    if (now - listening.until > listening_gap) listening.from = now;
+    listening.until = as_if_near(now, answered, listening.until);
     if (now - heard_ > listening_gap) listening_since_ = now;
     if (now - answered_ > ready_lease) back_at_ = now;
     if (answered > answered_) heard_ = as_if_near(now, answered, heard_);
@@ -234,6 +241,11 @@ Cause GatewayLinks::doubt(Instant now) const {
     return well ? Cause::none : which_trouble(now);
 }
 
+bool GatewayLinks::stores_nothing(Lookout& lookout, Address gateway) const {
+    const GatewayLink* link = find(gateway);
+    return link != nullptr && !link->ready && lookout.passed(link->ready_at + ready_lease);
+}
+
 Cause GatewayLinks::which_trouble(Instant now) const {
     return troubled(now) != nullptr ? Cause::no_replica : Cause::no_gateway;
 }
@@ -246,6 +258,11 @@ const GatewayLink* GatewayLinks::troubled(Instant now) const {
 
 Instant GatewayLinks::listening_since(Instant now) const {
     return now - heard_ > listening_gap ? never : listening_since_;
+}
+
+Instant GatewayLinks::listening_since(Instant now, Address gateway) const {
+    const GatewayLink* link = find(gateway);
+    return link != nullptr && link->prompt(now) ? listening_.at(gateway).from : never;
 }
 
 }  // namespace punctual::control

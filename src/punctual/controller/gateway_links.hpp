@@ -8,6 +8,7 @@
 #include "punctual/controller/lookout.hpp"
 #include "punctual/controller/promise/terms.hpp"
 #include "punctual/controller/status.hpp"
+#include "punctual/controller/wire_lag.hpp"
 #include "punctual/core/quorum.hpp"
 #include "punctual/wire/control.hpp"
 #include "punctual/wire/wire.hpp"
@@ -21,6 +22,8 @@ struct GatewayLink {
     Instant linked_at;
     Instant pulse_at;  ///< Or when the link came up.
     bool ready = false;
+    Instant ready_at;  ///< When it was last known to be, or when the link came up.
+    WireLag lag;
     bool has_heard_devices = false;
     bool gave_lists = false;
     bool gave_checkpoints = false;
@@ -31,8 +34,9 @@ struct GatewayLink {
     std::string renewal_warning;
     wire::DiskReport disk;
     std::uint32_t load = 0;
-    std::optional<UtcTime> date;  ///< These two are of its last pulse.
+    std::optional<UtcTime> date;  ///< These three are of its last pulse.
     Duration date_error{};
+    std::vector<wire::DateStep> date_steps;
     /// Its directory, if that has other lists than the controller's and no higher version.
     std::shared_ptr<const Directory> other_lists;
     Instant other_lists_since;
@@ -98,6 +102,8 @@ public:
     Cause trouble(Lookout& lookout) const;
     /// The same, before it has lasted long enough to count.
     [[nodiscard]] Cause doubt(Instant now) const;
+    /// Whether this gateway has not been ready for so long that the flows that it carries must be marked.
+    bool stores_nothing(Lookout& lookout, Address gateway) const;
     /// Why this gateway has lately turned the controller away, if it has. It sends only pulses, which say why, and then
     /// closes the link.
     [[nodiscard]] std::string refusal(Instant now, Address gateway) const;
@@ -117,6 +123,8 @@ public:
     [[nodiscard]] bool failing_over(Instant now) const;
     /// Since when gateways have been heard without a break. Only silence within that time says anything of others.
     [[nodiscard]] Instant listening_since(Instant now) const;
+    /// The same of one gateway, whichever links it came by. Never unless it is prompt.
+    [[nodiscard]] Instant listening_since(Instant now, Address gateway) const;
     /// When gateways were first heard again, after a silence that was long enough to mark every flow.
     [[nodiscard]] Instant back_at() const { return back_at_; }
 
@@ -139,6 +147,12 @@ public:
     }
 
 private:
+    /// A time in which a gateway was heard without a break.
+    struct Unbroken {
+        Instant from;
+        Instant until = long_ago;
+    };
+
     void remove(LinkId link);
     void forget_past_if_away(Instant now);
     void read_past(Instant now);
@@ -154,6 +168,7 @@ private:
     Instant majority_heard_ = long_ago;                            ///< The same, but for the delay of a long wire.
     std::vector<GatewayLink> links_;                               ///< One a gateway, by address.
     std::map<Address, std::pair<std::string, Instant>> refusals_;  ///< Why, and when.
+    std::map<Address, Unbroken> listening_;
     std::map<Address, wire::StoreMark> marks_;
     /// The furthest that peers have named since each gateway last named its own.
     std::map<Address, wire::StoreMark> second_hand_marks_;

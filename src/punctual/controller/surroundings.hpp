@@ -58,6 +58,9 @@ struct Surroundings {
     Duration day_offset{};
     /// Set while the controller catches up after a pause that outlasted every lease.
     bool thawing = false;
+    /// The last pause that was long enough to make the gateways seem lost, and when it ended.
+    Duration stall{};
+    Instant stall_ended = long_ago;
     /// The same for every flow, so it is worked out once.
     Cause gateway_trouble = Cause::no_gateway;
     /// It writes the history of status: a primary, or a standby that is in charge of a valve or alone.
@@ -109,6 +112,16 @@ struct Surroundings {
         const Quorum& quorum = gateways.quorum();
         return quorum.voters().size() > 1 &&
                quorum.may_be_majority([this](Address gateway) { return gateways.find(gateway) == nullptr; });
+    }
+    /// The link to the gateway that the device was last heard through, if there is one.
+    [[nodiscard]] const GatewayLink* gateway_of(Address device) const {
+        const std::optional<Address> gateway = outages.gateway_of(device);
+        return gateway ? gateways.find(*gateway) : nullptr;
+    }
+    /// The sensor's gateway, if the wire from there is enough to make every reading late.
+    [[nodiscard]] const GatewayLink* too_far_gateway(const FlowSpec& flow) const {
+        const GatewayLink* link = flow.direction == Direction::up ? gateway_of(flow.device) : nullptr;
+        return link != nullptr && link->lag.least() > flow.deadline ? link : nullptr;
     }
     [[nodiscard]] bool observer() const { return config.role == ControllerRole::observer; }
     /// The gateways', by which history is dated.

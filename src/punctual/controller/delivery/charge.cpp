@@ -20,14 +20,14 @@ constexpr Serial term_of(Serial serial) { return serial >> term_shift; }
 
 }  // namespace
 
-bool Charge::on_claim(Instant now, Serial next_serial) {
+bool Charge::on_claim(Instant now, Serial next_serial, bool forfeit) {
     if (term_of(next_serial) < term_of(highest_)) return false;
     // Of two that drew the same term, the one that is behind gives way.
     if (next_ && next_serial < *next_) return false;
     next_.reset();
     highest_ = std::max(highest_, next_serial);
     claimed_term_ = term_of(next_serial);
-    rival_until_ = now + claim_life;
+    if (!forfeit) rival_until_ = now + claim_life;
     return true;
 }
 
@@ -42,12 +42,15 @@ void Charge::on_record(Instant now, Serial next_serial) {
 void Charge::on_valve(Instant now, Serial next_serial) {
     if (next_serial <= valve_) return;
     const bool first_news = std::exchange(valve_, next_serial) == 0;
-    const bool fenced = next_ && next_serial > *next_;
+    const bool crossed = untried() && term_of(next_serial) > outbid_term_;
+    const bool fenced = crossed || (next_ && next_serial > *next_);
     const bool rival_at_work = !next_ && !first_news && term_of(next_serial) >= term_of(highest_);
     highest_ = std::max(highest_, next_serial);
     if (fenced) next_.reset();
     if (fenced || (rival_at_work && term_of(next_serial) != claimed_term_)) rival_until_ = now + unheard_rival_life;
 }
+
+bool Charge::untried() const { return next_ && term_of(valve_) < term_of(*next_); }
 
 bool Charge::vacant(Lookout& lookout, Instant listening_since, const Others& others, Duration long_wire) const {
     if (listening_since == never) return false;
@@ -60,7 +63,8 @@ bool Charge::vacant(Lookout& lookout, Instant listening_since, const Others& oth
 
 void Charge::take() {
     if (std::exchange(released_at_, std::nullopt) != highest_) {
-        const Serial round = (term_of(highest_) >> random_bits) + 1;
+        outbid_term_ = term_of(highest_);
+        const Serial round = (outbid_term_ >> random_bits) + 1;
         highest_ = (round << random_bits | instance_ % (Serial{1} << random_bits)) << term_shift;
     }
     next_ = highest_;

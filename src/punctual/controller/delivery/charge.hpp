@@ -18,10 +18,12 @@ public:
     explicit Charge(std::uint64_t instance) : instance_(instance) {}
 
     /// Another controller says that it is in charge. Returns false if it is one that has been fenced.
-    bool on_claim(Instant now, Serial next_serial);
+    /// A claim that is `forfeit` fences earlier controllers, but keeps nobody from taking the valve.
+    bool on_claim(Instant now, Serial next_serial, bool forfeit);
     /// A checkpoint shows that this serial was reached.
     void on_record(Instant now, Serial next_serial);
-    /// The valve accepts no serial below this.
+    /// The valve accepts no serial below this. If it has obeyed a term that this controller did not know of as it took
+    /// charge, that takeover may have been the later one, and the charge ends.
     void on_valve(Instant now, Serial next_serial);
 
     /// Whether no other controller has been heard of for long enough, while this one was listening.
@@ -33,6 +35,8 @@ public:
     void release();
 
     [[nodiscard]] bool held() const { return next_.has_value(); }
+    /// It is held, but the valve is not known to have obeyed a command of this term.
+    [[nodiscard]] bool untried() const;
     [[nodiscard]] std::optional<Serial> next_serial() const { return next_; }
     /// Only while it is held.
     Serial use_serial();
@@ -46,6 +50,7 @@ private:
     Serial highest_ = 0;
     Serial valve_ = 0;
     Serial claimed_term_ = 0;
+    Serial outbid_term_ = 0;  ///< The highest that was known as this controller began its own.
     Instant rival_until_ = long_ago;
 };
 

@@ -1,5 +1,7 @@
 #include "punctual/controller/delivery/reading_flow.hpp"
 
+#include <fmt/format.h>
+
 #include "punctual/controller/history/plant_date.hpp"
 
 namespace punctual::control {
@@ -34,6 +36,12 @@ constexpr int overstated_rounding = 3;
 // By how much two dozen hops can round a reading's age up. Its uncertainty also allows for clocks that are far off.
 Duration usual_error(const Arrival& arrival, const FlowSpec& spec) {
     return std::min(arrival.uncertainty, spec.deadline / 5 + 3ms);
+}
+
+/// The latest that a reading was sampled, if each of so many hops rounded its age up by a whole step of the air's code.
+Instant latest_sampling(const Arrival& arrival, const FlowSpec& spec, int hops) {
+    const Duration step = std::max<Duration>(longest_wait(spec) / 128, 1ms);
+    return arrival.sent_after + (hops > 0 ? std::min(arrival.uncertainty, hops * step) : arrival.uncertainty);
 }
 
 }  // namespace
@@ -193,6 +201,7 @@ void ReadingFlow::settle(Lookout& lookout) {
             const Succession::Change change = succession_.settle(admission().has_promised());
             refund(change.given_back);
             if (change.to_save) save_again();
+            if (queued_ > 0 && 2 * queued_ >= budget_left()) backlog_at_ = around().now;
             await_rows();
             follow_exit(lookout);
             if (const std::optional<Instant> due = renewal()) lookout.passed(*due - renewal_lead);
@@ -206,6 +215,19 @@ void ReadingFlow::settle(Lookout& lookout) {
             return;
         }
     }
+}
+
+FlowStatus ReadingFlow::status() const {
+    FlowStatus status = Flow::status();
+    if (status.cause == Cause::budget_spent && budget_left() >= reserve(budget()) &&
+        backlog_at_ + notice >= status.since) {
+        status.blame.reset();
+        status.reason = fmt::format(
+            "so many readings wait for the program to take them that they could use up its {} allowed misses: take "
+            "them more often, or lower q",
+            status.budget_left);
+    }
+    return status;
 }
 
 void ReadingFlow::await_rows() {
@@ -283,7 +305,8 @@ void ReadingFlow::hand_over(const Arrival& arrival) {
     if (const auto stopped = pauses_.on_reading(arrival.serial, arrival.sent_after, spec()))
         on_device_stopped(*stopped);
     // A promised reading may be missed, but none that was sampled after closing may be handed over.
-    if (now > expires || (!is_open() && arrival.sent_after + arrival.uncertainty > admission().since())) {
+    const int hops = path().report().value_or(PathReport{}).hops;
+    if (now > expires || (!is_open() && latest_sampling(arrival, spec(), hops) > admission().since())) {
         around().drops.on_drop(arrival.flow, DropReason::late_at_handover);
         advance(arrival.serial, arrival.sent_after);
         skip_to(arrival.serial + 1, sent);
@@ -458,7 +481,10 @@ std::int64_t ReadingFlow::doubted(Lookout& lookout) const {
 bool ReadingFlow::up_to_date() const {
     // A slow flow's trial fits between two misses, and a reading counts as on time before the listeners have it. So a
     // later one must get through.
-    const bool missing = losses_running_ > 1 || around().withholding.contains(spec().id);
+    const GatewayLink* link = around().gateway_of(spec().device);
+    // One loss may be bad luck, but not where readings usually wait out the deadline for their second disk.
+    const int by_chance = link != nullptr && link->lag.least() + link->disk.wait > spec().deadline ? 0 : 1;
+    const bool missing = losses_running_ > by_chance || around().withholding.contains(spec().id);
     if (missing && around().now <= pace().expected(2) + spec().deadline) return false;
     // A trial passes this over while an outage is unsettled, but a promise would end as it began, and cost a miss.
     if (around().now >= budget_lasts_until() - around().config.lateness) return false;

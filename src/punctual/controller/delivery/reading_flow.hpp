@@ -16,6 +16,7 @@ public:
     void on_proof(const Proof& proof) override;
     void on_checkpoint(const wire::Checkpoint& checkpoint) override;
     void on_replaced() override;
+    [[nodiscard]] FlowStatus status() const override;
     /// It expired on its way to the application.
     void on_withheld(const Reading& reading);
     void set_queued(int readings) { queued_ = std::max(readings, 0); }
@@ -121,7 +122,8 @@ private:
     std::vector<Waiting> waiting_;  ///< By serial.
     std::optional<Offered> first_offered_;
     std::optional<Offered> last_offered_;
-    Duration slowest_{};  ///< The longest that a reading has lately taken to come.
+    Duration slowest_{};             ///< The longest that a reading has lately taken to come.
+    Instant backlog_at_ = long_ago;  ///< When the queued readings last took half of what is left of the budget.
     PauseWatch pauses_;
     Instant rows_due_ = long_ago;
     std::size_t queries_ = 0;  ///< Since it was last admitted.

@@ -17,6 +17,12 @@ public:
     void on_route(Instant now, Address gateway, const wire::RouteDown& route);
     /// The cheapest, of gateways that are prompt and paths that fit if there are any such.
     [[nodiscard]] std::optional<Choice> best(Instant now, const GatewayLinks& gateways) const;
+    /// Whether any of these gateways offers one.
+    [[nodiscard]] bool any_from(Instant now, const auto& gateways) const {
+        return std::ranges::any_of(routes_, [&](const Route& route) {
+            return now - route.told <= timing::way_down_life && gateways(route.gateway);
+        });
+    }
 
 private:
     struct Route {

@@ -39,6 +39,8 @@ constexpr Duration opening_courtesy = 150ms;
 constexpr Duration shortest_listening = 250ms;
 // A takeover that can't be made in this time lapses. Later, it would oust whoever has the valve by then.
 constexpr Duration insistence = 2s;
+// Controllers may learn of a new way down one repeat apart, so only after two does one give way for lack of it.
+constexpr Duration longest_stranding = 2 * timing::way_down_gap;
 // A hop rounds a receipt's age up by 4 ms on average and 8 ms at most. The average would hide half of the slow
 // commands.
 constexpr Duration receipt_rounding = 6ms;
@@ -100,9 +102,9 @@ void ValveFlow::dispatch(Sent command, bool in_charge) {
     if (!route) {
         around().drops.on_drop(spec().id, around().gateways.serve(now) ? DropReason::no_route : DropReason::no_gateway);
         end(sent, CommandOutcome::not_sent, "no answering gateway has a way to the valve");
-    } else if (may_be_fenced()) {
+    } else if (may_be_fenced(*route)) {
         around().drops.on_drop(spec().id, DropReason::no_gateway);
-        end(sent, CommandOutcome::not_sent, "another controller may have taken over while no gateway was heard");
+        end(sent, CommandOutcome::not_sent, "another controller may have taken over while its gateway was not heard");
     } else if (expires <= now) {
         around().drops.on_drop(spec().id, DropReason::late_at_handover);
         end(sent, CommandOutcome::not_sent, "its deadline had passed");
@@ -197,10 +199,13 @@ void ValveFlow::on_own_account(const Account& copy) {
 }
 
 void ValveFlow::on_claim(const std::string& controller, const wire::Claim& claim) {
-    if (!charge_.on_claim(around().now, claim.next_serial)) return;
+    const Instant now = around().now;
+    const Instant stranded_since = claim.stranded && has_way() ? std::min(rival_stranded_since_, now) : never;
+    if (!charge_.on_claim(now, claim.next_serial, stranded_since <= now - longest_stranding)) return;
+    rival_stranded_since_ = stranded_since;
     rival_name_ = controller;
     rival_claim_ = claim;
-    rival_heard_ = around().now;
+    rival_heard_ = now;
 }
 
 std::optional<wire::Claim> ValveFlow::claim() const {
@@ -213,7 +218,8 @@ std::optional<wire::Claim> ValveFlow::claim() const {
                        static_cast<std::uint16_t>(std::max(0, budget_left())),
                        bound(),
                        spec().deadline,
-                       spec().q};
+                       spec().q,
+                       !has_way()};
 }
 
 FlowStatus ValveFlow::status() const {
@@ -233,8 +239,8 @@ FlowStatus ValveFlow::status() const {
     status.in_charge = charge_.held();
     Lookout lookout(around().now);
     status.vacant = around().last_receipt == never && may_take(lookout);
-    status.reachable =
-        routes_.best(around().now, around().gateways) && !may_be_fenced() && sent_.size() < max_unsettled;
+    const auto route = routes_.best(around().now, around().gateways);
+    status.reachable = route && !may_be_fenced(*route) && sent_.size() < max_unsettled;
     if (!rival().empty()) {
         status.budget_left = rival_claim_.budget_left;
         status.bound = rival_claim_.bound;
@@ -303,10 +309,32 @@ bool ValveFlow::has_listened(Lookout& lookout) const {
     return listening != never && lookout.passed(listening + shortest_listening);
 }
 
-bool ValveFlow::may_be_fenced() const { return around().now < around().gateways.back_at() + shortest_listening; }
+bool ValveFlow::may_be_fenced(const RoutesDown::Choice& route) const {
+    const Instant now = around().now;
+    if (now < around().gateways.back_at() + shortest_listening) return true;
+    // The gateway was beyond a split, where the valve may have obeyed a lower term. The valve's next word will tell.
+    const Instant back = around().gateways.listening_since(now, route.gateway->gateway);
+    return charge_.untried() && back != never && back > std::max(took_charge_, lease().heard()) && now < back + notice;
+}
+
+bool ValveFlow::has_way() const {
+    const Instant now = around().now;
+    const auto is_usable = [now](const GatewayLink& link) { return link.ready && link.answering(now); };
+    return routes_.any_from(now, around().gateways.with_link(is_usable));
+}
+
+bool ValveFlow::hears_enough_gateways() const {
+    const Instant now = around().now;
+    const auto is_heard = [&](Address gateway) {
+        return around().gateways.listening_since(now, gateway) <= now - shortest_listening;
+    };
+    return around().gateways.quorum().is_majority(is_heard) || routes_.any_from(now, is_heard);
+}
 
 bool ValveFlow::may_take(Lookout& lookout) const {
     if (charge_.held() || around().observer() || !around().gateways.serve(around().now)) return false;
+    // It could not move the valve, and would only oust the controller that can as the split heals.
+    if (!hears_enough_gateways()) return false;
     const Duration long_wire = around().gateways.long_wire();
     const bool may = around().config.role == ControllerRole::primary ||
                      lookout.passed(around().started + standby_courtesy + 2 * long_wire);
@@ -362,7 +390,8 @@ void ValveFlow::take_charge() {
         predecessor_.reset();
     }
     charge_.take();
-    around().took_over = around().now;
+    around().took_over = took_charge_ = around().now;
+    rival_stranded_since_ = never;
     around().bids.withdraw(spec().id);
     insisting_until_ = long_ago;
     reached_ = charge_.next_serial();

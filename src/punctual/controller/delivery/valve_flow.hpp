@@ -73,8 +73,12 @@ private:
     [[nodiscard]] bool insisting() const { return around().now < insisting_until_; }
     /// Whether it would have heard another controller's claims by now.
     bool has_listened(Lookout& lookout) const;
-    /// A valve that has restarted while no gateway was heard would not know that this controller is fenced.
-    [[nodiscard]] bool may_be_fenced() const;
+    /// Whether another controller may have taken the valve unheard, and the valve might obey this one all the same.
+    [[nodiscard]] bool may_be_fenced(const RoutesDown::Choice& route) const;
+    /// A gateway that answers, and can store receipts, has a way to the valve.
+    [[nodiscard]] bool has_way() const;
+    /// It has been listening to a majority of the gateways, or to one that has a way to the valve.
+    [[nodiscard]] bool hears_enough_gateways() const;
     bool may_take(Lookout& lookout) const;
     bool has_let_a_primary_go_first(Lookout& lookout) const;
     void review_charge(Lookout& lookout);
@@ -120,6 +124,8 @@ private:
     std::string rival_name_;
     wire::Claim rival_claim_;
     Instant rival_heard_ = long_ago;
+    Instant rival_stranded_since_ = never;  ///< Since when it has had no way to the valve, while this one has had one.
+    Instant took_charge_ = long_ago;
 };
 
 }  // namespace punctual::control

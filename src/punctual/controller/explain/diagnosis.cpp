@@ -36,8 +36,7 @@ std::optional<Address> slow_disk_behind(Cause cause, const FlowSpec& spec, const
     // A gateway whose disks hang stops serving, and then passes on no heartbeat and offers no way down.
     const bool unserved = cause == Cause::device_silent || cause == Cause::no_route;
     if (cause != Cause::missing && cause != Cause::budget_spent && !unserved) return std::nullopt;
-    const std::optional<Address> gateway = around.outages.gateway_of(spec.device);
-    const GatewayLink* own = gateway ? around.gateways.find(*gateway) : nullptr;
+    const GatewayLink* own = around.gateway_of(spec.device);
     if (own == nullptr) return std::nullopt;
     // A command does not wait for a disk. Its receipt does, and has a second more.
     const Duration time = spec.deadline + (spec.direction == Direction::down ? 1s : 0s);
@@ -58,13 +57,15 @@ std::optional<GatewayFault> fault_of(const Symptom& symptom, const FlowSpec& spe
     if (disk && (outage == nullptr || (out != nullptr && out->prompt(around.now))))
         return GatewayFault{Cause::slow_disk, *disk};
     if (outage != nullptr) return GatewayFault{Cause::gateway_lost, outage->gateway};
+    const GatewayLink* far = around.too_far_gateway(spec);
+    if (far != nullptr && is_of_the_path(symptom.cause)) return GatewayFault{Cause::path_too_slow, far->gateway};
     return std::nullopt;
 }
 
-/// Misses outlast the slow disk that caused them, in the budget and against a trial.
-std::optional<Address> earlier_slow_disk(const Diagnosis& before) {
-    if (before.fault && before.fault->cause == Cause::slow_disk) return before.fault->gateway;
-    const auto found = std::ranges::find(before.suspects, Suspect::Kind::disk_was_slow, &Suspect::kind);
+/// Misses outlast the slow disk or wire that caused them, in the budget and against a trial.
+std::optional<Address> earlier_fault(const Diagnosis& before, Cause cause, Suspect::Kind kind) {
+    if (before.fault && before.fault->cause == cause) return before.fault->gateway;
+    const auto found = std::ranges::find(before.suspects, kind, &Suspect::kind);
     return found == before.suspects.end() ? std::nullopt : std::optional(found->device);
 }
 
@@ -96,12 +97,18 @@ bool is_of_the_path(Cause cause) {
 Diagnosis diagnose(const Symptom& symptom, const FlowSpec& spec, const Surroundings& around, const Diagnosis& before) {
     using enum Cause;
     const Cause cause = symptom.cause;
+    // Gateways that are still silent well after the controller's own pause are at fault themselves.
+    const bool stalled = around.now < around.stall_ended + notice || (before.stall && around.gateway_trouble == none);
+    if (cause == no_gateway && stalled) return {.stall = around.stall};
     if (cause == no_replica) return {.without_disk = around.gateway_states.without_disk(around.now, around.gateways)};
     if (!is_of_the_path(cause) && cause != never_heard && cause != device_silent && cause != on_trial) return {};
     if (const auto fault = fault_of(symptom, spec, around)) return {.fault = fault};
 
     Diagnosis found{.suspects = suspect_gateways(symptom, spec, around)};
-    if (const auto disk = earlier_slow_disk(before)) found.suspects.push_back({Suspect::Kind::disk_was_slow, *disk});
+    for (const auto& [fault, kind] :
+         {std::pair(slow_disk, Suspect::Kind::disk_was_slow), std::pair(path_too_slow, Suspect::Kind::wire_was_slow)}) {
+        if (const auto gateway = earlier_fault(before, fault, kind)) found.suspects.push_back({kind, *gateway});
+    }
     if (cause == device_silent) {
         found.silent = around.roster.first_silent(around.now, spec.device, around.gateways);
         if (const auto repeater = around.roster.doubtful_repeater(around.now, *found.silent))

@@ -16,8 +16,8 @@ struct Symptom {
 
 /// What ails the gateway that the flow's device was last heard through, at this moment.
 struct GatewayFault {
-    Cause cause = Cause::gateway_lost;  ///< Or `slow_disk`.
-    Address gateway{};                  ///< The one that is out of service, or whose disk is slow.
+    Cause cause = Cause::gateway_lost;  ///< Or `slow_disk`, or `path_too_slow` for its wire.
+    Address gateway{};                  ///< The one that is out of service, or whose disk or wire is slow.
 
     bool operator==(const GatewayFault&) const = default;
 };
@@ -29,6 +29,7 @@ struct Suspect {
         gateway_out,
         gateway_was_out,
         disk_was_slow,
+        wire_was_slow,
         repeater,  ///< The first hop of the silent device.
     };
     Kind kind{};
@@ -42,6 +43,7 @@ struct Suspect {
 struct Diagnosis {
     std::optional<GatewayFault> fault;  ///< Only this takes the rule's place as the mark's cause.
     std::optional<Address> silent;      ///< The last silent device on the way up.
+    std::optional<Duration> stall;      ///< The controller heard no gateway because it did not run for this long.
     std::vector<Address> without_disk;
     std::vector<Suspect> suspects;  ///< The likeliest first.
 

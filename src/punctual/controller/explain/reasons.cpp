@@ -161,6 +161,12 @@ std::string reason(const GatewayFault& fault, const FlowSpec& spec, const Surrou
             "the disks, or fit faster ones",
             gateway, to_ms(spec.deadline));
     }
+    if (fault.cause == Cause::path_too_slow) {
+        return fmt::format(
+            "the way from {} to the controller alone takes over {:g} ms: check the wired network between them, and the "
+            "load on their hosts",
+            gateway, to_ms(spec.deadline));
+    }
     return fmt::format("gateway {} is out of service, and {} has not been heard through another: bring {} back",
                        gateway, around.roster.name(spec.device), gateway);
 }
@@ -176,6 +182,8 @@ std::string suspicion(const Suspect& suspect, const Surroundings& around) {
             return fmt::format("gateway {} was out of service", name);
         case Suspect::Kind::disk_was_slow:
             return fmt::format("its messages waited for the slow disk of {}", name);
+        case Suspect::Kind::wire_was_slow:
+            return fmt::format("the wired network from {} was slow", name);
         case Suspect::Kind::repeater:
             return fmt::format("the repeater {} has failed", name);
     }
@@ -197,6 +205,11 @@ void explain(FlowStatus& status, const FlowSpec& spec, const Surroundings& aroun
     const bool unserved = status.cause == Cause::no_gateway || status.cause == Cause::no_replica;
     if (const std::string refusal = unserved ? around.refusal() : ""; !refusal.empty()) {
         status.reason = "the gateways turn this controller away: " + refusal;
+    } else if (diagnosis.stall) {
+        status.reason = fmt::format(
+            "the controller ({}) did not run for {:.1f} s, and so heard no gateway: check its host for pauses and "
+            "overload",
+            around.config.name, to_seconds(*diagnosis.stall));
     } else if (diagnosis.fault) {
         status.reason = fmt::format("{} (rule: {})", reason(*diagnosis.fault, spec, around), name(status.cause));
         status.cause = diagnosis.fault->cause;

@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "punctual/controller/history/plant_date.hpp"
+#include "punctual/controller/standby/date_steps.hpp"
 
 namespace punctual::control {
 namespace {
@@ -35,6 +36,9 @@ int worst_succession(std::vector<Tenure> tenures) {
     }
     return worst;
 }
+
+/// How long before or after an exposure's end its date is worked out, with time for a step to reach every gateway.
+Duration dating_reach(const FlowSpec& spec) { return spec.period + notice + 5s; }
 
 /// The account's exposure, by what is known of its writer's end.
 std::optional<Exposure> exposure_of(const Account& account) {
@@ -132,7 +136,8 @@ void Succession::on_replaced() {
 
 void Succession::on_stored(Serial serial, UtcTime sent_after) {
     const auto follows = [&](const std::optional<Exposure>& exposure) {
-        return exposure && exposure->ended && sent_after > *exposure->ended && serial >= exposure->from;
+        return exposure && exposure->ended && serial >= exposure->from &&
+               sent_after > despite_steps(around_.gateways, *exposure->ended, dating_reach(spec_));
     };
     missed_.narrow([&](MissedReadings::Run& run) {
         if (follows(run.exposure)) run.exposure->end_before(serial);
@@ -164,7 +169,9 @@ std::vector<Exposure> Succession::dated_exposures() {
 }
 
 Instant Succession::end_of(const Exposure& exposure) const {
-    return exposure.ended ? latest_instant(around_.gateways, around_.now, *exposure.ended).value_or(never) : never;
+    if (!exposure.ended) return never;
+    const UtcTime ended = by_present_clocks(around_.gateways, *exposure.ended, dating_reach(spec_));
+    return latest_instant(around_.gateways, around_.now, ended).value_or(never);
 }
 
 Succession::Change Succession::settle(bool has_promised) {

@@ -1,0 +1,82 @@
+// Open bugs: states that are false, or come late.
+#include <gmock/gmock.h>
+
+#include "controller/bench.hpp"
+#include "support/known_issue.hpp"
+
+namespace punctual::controller_test {
+namespace {
+
+using testing::Eq;
+using testing::Le;
+
+struct LateStates : testing::Test, Bench {
+    FlowSpec& spec_of(FlowId flow) { return directory.flows[number(flow)].spec; }
+    /// Does the step again and again, and returns how long the flow kept its state, up to a minute.
+    Duration time_to_change(const Seat& seat, FlowId flow, Duration step, const std::function<void(int)>& action) {
+        const Instant began = now;
+        const FlowState state = seat.state(flow);
+        for (int i = 0; seat.state(flow) == state && now < began + 1min; ++i) {
+            action(i);
+            run_for(step);
+        }
+        return now - began;
+    }
+};
+
+// The reading that is sent as the loss begins is known to be lost only after its deadline.
+TEST_F(LateStates, KnownIssueASensorThatIsHeardButLosesEveryReadingIsMarkedUpToItsDeadlineLate) {
+    FlowSpec& spec = spec_of(level);
+    spec.period = spec.min_period = 400ms;
+    spec.q = 0.8;
+    const Seat& seat = add({level});
+    repeat(300, spec.period, [&](int) { sample(level); });
+    ASSERT_EQ(seat.state(level), FlowState::admitted);
+    const Duration took = time_to_change(seat, level, 50ms, [&](int i) {
+        if (i % 8 == 0) sample(level, std::nullopt);
+        if (i % 24 == 23) prove(level);
+    });
+    expect_known_issue(to_ms(took), {.right = Le(2000), .at_worst = Le(2000 + to_ms(spec.deadline))});
+}
+
+TEST_F(LateStates, KnownIssueASlowValveThatLosesEveryCommandIsReadmittedBetweenTwo) {
+    spec_of(valve).period = spec_of(valve).min_period = 2min;
+    Seat& seat = add({valve});
+    run_for(10s);
+    ASSERT_EQ(seat.state(valve), FlowState::admitted);
+    for (FakeGateway& gateway : gateways) gateway.loses_commands = true;
+    for (int i = 0; i < 5 && seat.marks(valve).empty(); ++i) {
+        run_for(2min);
+        command(seat);
+        run_for(3s);
+    }
+    ASSERT_EQ(seat.state(valve), FlowState::degraded);
+    const Duration stayed_out = time_to_change(seat, valve, 1s, [](int) {});
+    expect_known_issue(to_seconds(stayed_out), {.right = Eq(60), .at_worst = testing::Ge(40)});
+}
+
+TEST_F(LateStates, KnownIssueTheTrialAfterASecondSilenceTakesHalfAMinute) {
+    Seat& seat = add({pressure});
+    admit(seat, pressure);
+    run_for(3s);
+    repeat(19, 1s, [&](int) { sample(pressure); });
+    run_for(3s);
+    ASSERT_EQ(seat.marks(pressure).size(), 2);
+    const Duration took = time_to_change(seat, pressure, 1s, [&](int) { sample(pressure); });
+    expect_known_issue(to_seconds(took), {.right = Le(9), .at_worst = Le(31)});
+}
+
+TEST_F(LateStates, KnownIssueAReadingFromJustBeforeAClosingIsDropped) {
+    Seat& seat = add({level});
+    admit(seat, level);
+    prove(level, PathReport{.hops = 1});
+    run_for(100ms);
+    seat.readings.clear();
+    seat.controller.close(level);
+    tell(wire::Evidence{.arrivals = {{level, next_serial[level], payload_of(0), now - 5ms, 20ms}}});
+    run_for(1s);
+    expect_known_issue(seat.readings.size(), {.right = Eq(1U), .at_worst = Eq(0U)});
+}
+
+}  // namespace
+}  // namespace punctual::controller_test

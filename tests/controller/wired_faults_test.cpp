@@ -1,0 +1,106 @@
+// Flows whose radio path is sound, and whose trouble lies between their gateway and the application.
+#include <gmock/gmock.h>
+
+#include "controller/bench.hpp"
+
+namespace punctual::controller_test {
+namespace {
+
+using testing::HasSubstr;
+
+struct WiredFaults : testing::Test, Bench {
+    WiredFaults() { spec.deadline = 120ms; }
+
+    void heartbeats(Duration span) {
+        repeat(static_cast<int>(span / 100ms), 100ms, [&](int) { prove(level); });
+    }
+
+    FlowSpec& spec = directory.flows[number(level)].spec;
+};
+
+TEST_F(WiredFaults, ASensorIsRefusedForAsLongAsTheWireTakesMoreThanItsDeadline) {
+    spec.period = spec.min_period = 30s;
+    wire_lag = 150ms;
+    const Seat& seat = add({level});
+    heartbeats(50s);
+    EXPECT_EQ(seat.state(level), FlowState::refused);
+    EXPECT_EQ(seat.controller.status(level).cause, Cause::path_too_slow);
+    EXPECT_THAT(seat.controller.status(level).reason, HasSubstr("wired network"));
+    wire_lag = 100ms;
+    sample(level);
+    heartbeats(6s);
+    EXPECT_EQ(seat.state(level), FlowState::admitted);
+}
+
+TEST_F(WiredFaults, ASlowSensorIsMarkedInTimeWhenTheWireSlowsDown) {
+    Seat& seat = add({level});
+    admit(seat, level);
+    wire_lag = 150ms;
+    heartbeats(2s);
+    ASSERT_EQ(seat.marks(level).size(), 1);
+    EXPECT_THAT(seat.marks(level)[0].reason, HasSubstr("wired network"));
+}
+
+TEST_F(WiredFaults, AShortPauseOfTheControllerIsNotTakenForASlowWire) {
+    Seat& seat = add({level});
+    admit(seat, level);
+    for (Duration pause = 200ms; pause <= 900ms; pause += 100ms) {
+        heartbeats(700ms);
+        seat.running = false;
+        heartbeats(pause);
+        seat.running = true;
+    }
+    heartbeats(1s);
+    EXPECT_THAT(seat.marks(level), testing::IsEmpty());
+}
+
+TEST_F(WiredFaults, ASensorWhoseLastReadingWaitedTooLongForASecondDiskStaysOut) {
+    spec.period = spec.min_period = 30s;
+    for (FakeGateway& gateway : gateways) gateway.disk.wait = 300ms;
+    const Seat& seat = add({level});
+    heartbeats(1s);
+    sample(level, 300ms);
+    heartbeats(30s);
+    EXPECT_NE(seat.state(level), FlowState::admitted);
+    sample(level);
+    heartbeats(1s);
+    EXPECT_EQ(seat.state(level), FlowState::admitted);
+}
+
+TEST_F(WiredFaults, HeartbeatsThroughAGatewayThatCanStoreNothingKeepNoFlowAdmitted) {
+    Seat& seat = add({level});
+    admit(seat, level);
+    after(600ms, [this] { gateways[0].ready = false; });
+    heartbeats(2s);
+    ASSERT_EQ(seat.marks(level).size(), 1);
+    EXPECT_EQ(seat.marks(level)[0].cause, Cause::gateway_lost);
+    EXPECT_EQ(seat.marks(level)[0].blame, Address{0});
+    gateways[0].running = false;
+    admit(seat, level);
+}
+
+TEST_F(WiredFaults, AMarkAfterTheControllersOwnPauseDoesNotBlameTheGateways) {
+    Seat& seat = add({level});
+    admit(seat, level);
+    seat.running = false;
+    heartbeats(2500ms);
+    seat.running = true;
+    heartbeats(15s);
+    ASSERT_EQ(seat.marks(level).size(), 1);
+    EXPECT_THAT(seat.marks(level)[0].reason, HasSubstr("did not run for 2."));
+    for (const FlowStatus& status : seat.statuses) EXPECT_THAT(status.reason, testing::Not(HasSubstr("power")));
+}
+
+TEST_F(WiredFaults, GatewaysThatWentDuringAPauseAreBlamedSoonAfter) {
+    Seat& seat = add({level});
+    admit(seat, level);
+    seat.running = false;
+    for (FakeGateway& gateway : gateways) gateway.running = false;
+    run_for(2500ms);
+    seat.running = true;
+    run_for(4s);
+    EXPECT_THAT(seat.statuses.back().reason, HasSubstr("the gateways' power"));
+}
+
+}  // namespace
+}  // namespace punctual::controller_test
