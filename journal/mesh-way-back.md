@@ -53,3 +53,14 @@ The stories passed on 15 seeds of 15 before the last row. That row took the test
 - A large cell still takes over 10 s to return to its gateway, because each device that missed the notice is sent its whole part again.
 - A receiver that is deaf on only its link's channels has a working way up, and never pleads. The link model would also prefer the gateway's word on those channels.
 - Gateways should share and store which links have vanished. A device that has crossed into another large region stays there.
+
+## Scoreboard
+
+Draw 21, one run of each of 31 rows. No run broke a promise. The build lacks the last row of changes above, and the rule of 15 s for a deaf gateway.
+
+| | mean share | priority 0 | loops held |
+|---|---|---|---|
+| 0.3.0 | 0.859 | 0.963 | 0.757 |
+| with the way back | 0.859 | 0.963 | 0.748 |
+
+Shares that moved by over 0.01: `marrowind-r2/crash-in-alarm` from 0.870 to 0.856, `marrowind-r8/herd` from 0.716 to 0.726, `works-2101-r2/alarm` from 0.829 to 0.839, `any-2101/alarm` from 0.883 to 0.911, `any-2102/alarm` from 0.937 to 0.922, `any-2105/alarm` from 0.929 to 0.886.
