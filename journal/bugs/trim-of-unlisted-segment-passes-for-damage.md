@@ -1,6 +1,6 @@
 # A power cut in the trim of a new segment passed for damage
 
-**Found by** the fixer of [a related bug](torn-trim-passes-for-damage.md), a model.
+**Found by** a model, while fixing [a related bug](torn-trim-passes-for-damage.md).
 
 **Showed.** In the simulator, history warned needlessly after such a cut.
 

@@ -1,6 +1,6 @@
 # A start that could not read its newest rows deleted them
 
-**Found by** the fixer of [a related bug](healed-rows-stay-on-one-disk.md), a model.
+**Found by** a model, while fixing [a related bug](healed-rows-stay-on-one-disk.md).
 
 **Showed.** With fake disks: a read error at a start that passed at once cost every row that had no summary yet.
 

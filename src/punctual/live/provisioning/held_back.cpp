@@ -20,6 +20,11 @@ std::map<std::string, const FlowEntry*> by_name(const std::vector<FlowEntry>& fl
     return found;
 }
 
+/// Whether a row is as hard as one that was refused, or has its tighter <D, q> whatever else has been eased.
+bool asks_again(const FlowSpec& row, const FlowSpec& refused, const FlowSpec& in_force) {
+    return !is_harder(row, refused) || (is_tighter(in_force, refused) && !is_tighter(row, refused));
+}
+
 /// Returns their names.
 std::vector<std::string> hold_flows(Directory& loaded, const Directory& in_force, const Ungranted& ungranted,
                                     bool plant_runs) {
@@ -29,10 +34,10 @@ std::vector<std::string> hold_flows(Directory& loaded, const Directory& in_force
     for (std::size_t row = 0; row < loaded.flows.size(); ++row) {
         const FlowEntry& flow = loaded.flows[row];
         const std::string name = folded(flow.name);
-        const bool was_refused = refused.contains(name) && !is_harder(flow.spec, refused.at(name)->spec);
-        if (!(plant_runs || was_refused) || !before.contains(name) ||
-            !needs_trial(in_force, *before.at(name), flow.spec))
-            continue;
+        if (!before.contains(name) || !needs_trial(in_force, *before.at(name), flow.spec)) continue;
+        const bool was_refused =
+            refused.contains(name) && asks_again(flow.spec, refused.at(name)->spec, before.at(name)->spec);
+        if (!plant_runs && !was_refused) continue;
         held.push_back(flow.name);
         put_back(loaded, row, in_force, *before.at(name));
     }
