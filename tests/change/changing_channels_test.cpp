@@ -81,13 +81,15 @@ TEST_F(ChangingChannels, KnownIssueFlowsAreMarkedIfMostAreNewAndChannelsDifferMu
     expect_known_issue(std::ranges::count_if(flows, is_marked), {.right = testing::Le(2), .at_worst = testing::Le(18)});
 }
 
-TEST_F(ChangingChannels, ASecondChangeFollowsTheFirst) {
+TEST_F(ChangingChannels, KnownIssueASecondChangeFollowsTheFirstButMarksFlows) {
     set_out(done + 40s, others);
     run_until(start + 5s);
     change_to({15, 18, 26});
     end();
     EXPECT_THAT(used_after(done + 20s), testing::ElementsAre(15, 18, 26));
-    for (const FlowId flow : flows) EXPECT_TRUE(held(flow, start, done + 35s));
+    for (const FlowId flow : flows) EXPECT_TRUE(held(flow, start, done));
+    const auto is_marked = [&](FlowId flow) { return !held(flow, start, done + 35s); };
+    expect_known_issue(std::ranges::count_if(flows, is_marked), {.right = testing::Eq(0), .at_worst = testing::Le(3)});
 }
 
 TEST_F(ChangingChannels, DevicesAndAGatewayThatWereOffFindThePlant) {

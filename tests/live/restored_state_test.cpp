@@ -137,6 +137,18 @@ TEST_F(RestoredState, UsesNoBootCountAgain) {
     EXPECT_GT(host::read_boot_count(counter), 501);
 }
 
+TEST_F(RestoredState, KnownIssueUsesABootCountAgainIfTheRunWasKilled) {
+    const std::vector<DeviceEntry>& nodes = plant.directory.devices;
+    const Path counter = host::boot_counter_path(state.devices(), nodes.back().address);
+    advance_boot_counts(state, nodes);
+    const std::uint64_t backed_up = host::read_boot_count(counter) + 1;
+    // The device starts, is backed up and restarts. The run is killed, and the backup is restored.
+    for (const std::uint64_t count : {backed_up, backed_up + 1, backed_up}) host::BootCounterFile(counter).write(count);
+    advance_boot_counts(state, nodes);
+    expect_known_issue(host::read_boot_count(counter),
+                       {.right = testing::Gt(backed_up), .at_worst = testing::Eq(backed_up)});
+}
+
 TEST_F(RestoredState, RevokesAClientThatItHasNoFolderOf) {
     add_client(state, "DCS-A", net::Rights::commander);
     EXPECT_TRUE(revoke_client(state, "dcs-a"));

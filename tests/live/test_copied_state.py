@@ -5,7 +5,7 @@ from pathlib import Path
 from unittest import mock
 
 from known_issue import equal_to, expect_known_issue
-from live_plant import eventually
+from live_plant import DEVICES, eventually
 from spread_plant import SpreadTest, takes_calls
 
 
@@ -37,6 +37,20 @@ class CopiedState(SpreadTest):
         self.finish(run, interrupt=True)
         self.run_plant()
         expect_known_issue(self.device_file() == in_use, right=equal_to(True), at_worst=equal_to(False))
+
+    def test_known_issue_an_old_client_finds_a_gateway_that_a_start_has_added(self) -> None:
+        self.finish(self.run_plant(), interrupt=True)
+        client = self.copy("clients/operator")
+        (self.plant / "devices.csv").write_text(DEVICES + "GW-4,gateway,10,10\n")
+        self.run_plant()
+
+        def finds_it(*access: str | Path) -> bool:
+            return any("GW-4" in event.values() and "working" in event.values()
+                       for event in self.attempt("watch", "--for", "5", *access))
+
+        eventually(finds_it)
+        eventually(lambda: self.readings("--access", client))
+        expect_known_issue(finds_it("--access", client), right=equal_to(True), at_worst=equal_to(False))
 
     def test_known_issue_a_renewal_on_a_copy_leaves_the_original_its_keys(self) -> None:
         self.finish(self.run_plant(), interrupt=True)
