@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/bench.hpp"
+#include "punctual/controller/delivery/charge.hpp"
 #include "support/known_issue.hpp"
 
 namespace punctual::controller_test {
@@ -108,6 +109,17 @@ TEST_F(CrossedTakeovers, KnownIssueAValveThatCrossesAStandingSplitUnheardObeysTh
     gateways[1].route_cost = 10ms;
     commands(earlier, 2s);
     expect_known_issue(valve_went_back(), {.right = testing::IsFalse(), .at_worst = testing::IsTrue()});
+}
+
+TEST(UntriedCharge, KnownIssueOutlastsALaterControllersMoveIfRestartsHaveRaisedItsTerm) {
+    const auto in_round = [](Serial round) { return (round << 16U << term_shift) + 1; };
+    control::Charge charge(1);
+    charge.on_valve(Instant{}, in_round(1));
+    // Its earlier lives each took the valve without reaching it. Beyond the split, another controller then moves it.
+    charge.on_record(Instant{}, in_round(4));
+    charge.take();
+    charge.on_valve(Instant{10s}, in_round(2));
+    expect_known_issue(charge.held(), {.right = testing::IsFalse(), .at_worst = testing::IsTrue()});
 }
 
 }  // namespace
