@@ -181,12 +181,13 @@ TEST_F(Sinks, RefuseWhatARelayHasChanged) {
 }
 
 TEST_F(Sinks, DoNotTakeABundleForOneReceiptOrOneReceiptForABundle) {
-    const Receipts receipts{{7, numbered(7), start}, {8, numbered(8), start}};
+    const auto bytes = [](const Payload& payload) { return PayloadBytes(payload.begin(), payload.end()); };
+    const Receipts receipts{{7, bytes(numbered(7)), start}, {8, bytes(numbered(8)), start}};
     Message bundle = to_message(receipts, valve_flow, key);
     EXPECT_EQ(take(bundle), 7);
     bundle.bundled = false;
     EXPECT_FALSE(take(bundle));
-    Message single = to_message({{8, bundle.payload, start}}, valve_flow, key);
+    Message single = to_message({{8, bytes(bundle.payload), start}}, valve_flow, key);
     single.bundled = true;
     EXPECT_FALSE(take(single));
 }

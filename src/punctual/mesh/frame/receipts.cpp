@@ -39,7 +39,7 @@ Message to_message(const Receipts& receipts, const FlowSpec& flow, const Message
 }
 
 Receipts receipts_in(const Payload& body, bool bundled, Serial serial, Instant sent) {
-    if (!bundled) return {{serial, body, sent, body.label.meaning}};
+    if (!bundled) return {{serial, {body.begin(), body.end()}, sent, body.label.meaning}};
     ByteReader reader(view(body));
     const std::size_t count = reader.take_uint(1);
     if (count < 2 || count > most_bundled || count - 1 > serial || body.size() % count != 0) return {};
