@@ -33,6 +33,7 @@ class RetiredAuthority(SpreadTest):
         # As in a backup from between the writing of the authority and that of the operator's credential.
         shutil.copy(old / "credential.pem", self.state / "clients/operator")
         eventually(self.readings)
+        self.assertTrue(takes_calls("GW-1", self.state / "clients/operator"))
 
     def test_a_backup_from_within_the_renewal_does_not_bring_it_back(self) -> None:
         self.spread()

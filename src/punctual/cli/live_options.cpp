@@ -32,13 +32,17 @@ client::Access read_and_warn(const std::filesystem::path& folder) {
 }
 
 /// `renew authority` writes the authority first. A backup from that moment has an operator of the retired one.
+/// The file itself is mended, since other programs read it too.
 client::Access operators_access(const live::StateFolder& state) {
-    client::Access access = read_and_warn(state.client(live::operator_client));
+    const std::filesystem::path folder = state.client(live::operator_client);
+    client::Access access = read_and_warn(folder);
     if (!exists(state.authority())) return access;
     const net::Credential authority{net::read_file(state.authority())};
     if (const net::CertificateFacts own = net::facts_of(access.credential);
-        own.authority < net::facts_of(authority).authority)
+        own.authority < net::facts_of(authority).authority) {
         access.credential = net::issue(authority, own.holder);
+        net::write_private_file(folder / client::credential_file, access.credential.pem);
+    }
     return access;
 }
 
