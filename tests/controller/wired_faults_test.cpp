@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/bench.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::controller_test {
 namespace {
@@ -100,6 +101,14 @@ TEST_F(WiredFaults, GatewaysThatWentDuringAPauseAreBlamedSoonAfter) {
     seat.running = true;
     run_for(4s);
     EXPECT_THAT(seat.statuses.back().reason, HasSubstr("the gateways' power"));
+}
+
+TEST_F(WiredFaults, KnownIssueASlowValveStaysAdmittedWhenTheWireSlowsDown) {
+    Seat& seat = add({valve});
+    admit(seat, valve);
+    wire_lag = directory.flows[number(valve)].spec.deadline + 30ms;
+    repeat(20, 100ms, [&](int) { prove(valve); });
+    expect_known_issue(seat.marks(valve).size(), {.right = 1, .at_worst = 0});
 }
 
 }  // namespace
