@@ -10,6 +10,7 @@ The testers were models that wrote none of the code. They used the real programs
 | the fixes to stores and gateways' changes | f5c1d670 | 5, of which 3 were new | kills in each stage of a change |
 | the fixes to valves, values and clients | 52bef8e2 | 8, of which 7 were new | clients and stores of 0.3.0 |
 | the fixes to keys and held-back rows | d14c2921 | 5, of which 3 were new | |
+| the fixes to the mesh and to standbys | e561e183 | 3, of which 1 may be new | |
 
 ## Leads that may be a loss or a wrong answer
 
