@@ -10,7 +10,7 @@ The testers were models that wrote none of the code. They used the real programs
 | the fixes to stores and gateways' changes | f5c1d670 | 5, of which 3 were new | kills in each stage of a change |
 | the fixes to valves, values and clients | 52bef8e2 | 8, of which 7 were new | clients and stores of 0.3.0 |
 | the fixes to keys and held-back rows | d14c2921 | 5, of which 3 were new | |
-| the fixes to the mesh and to standbys | e561e183 | 3, of which 1 may be new | |
+| the fixes to the mesh and to standbys | e561e183 | 3, all of which show in 0.3.0 too | 5 runs with 293,628 messages: no rule on loss, late hand-over, duplicates, order, windows, fences or history broke. But S7 did (pending for 11 to 19 s), and so did D3 (late results) and S11 (3 flows did not return), those two mostly in 3 runs on a starved host |
 
 ## Leads that may be a loss or a wrong answer
 
