@@ -69,6 +69,7 @@ bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, w
                    [&](const wire::MeshBytes& bytes) { mesh_peers.on_message(now, peer, bytes); },
                    [&](const wire::Revoked& revoked) { revocations.revoke(now, revoked.names); },
                    [&](const PlantKeys& keys) { renewals.learn(keys); },
+                   [](const wire::AdoptedStreams& /*theirs*/) {},
                    [&](const wire::Poll& poll) { quorum.on_poll(peer, poll); },
                    [&](const wire::PollAnswer& answer) {
                        quorum.on_answer(now, peer, answer);

@@ -22,7 +22,10 @@ struct Hello {
     std::string name;
     bool observer = false;         ///< It sends no commands, claims, checkpoints or notes.
     std::vector<StoreMark> marks;  ///< The last that each gateway's pulses have named, on any link.
-    static auto fields(auto& self) { return std::tie(self.controller, self.name, self.observer, self.marks); }
+    StoresSeen seen;               ///< Its marks are those of this client's earlier runs that have yet to be checked.
+    static auto fields(auto& self) {
+        return std::tie(self.controller, self.name, self.observer, self.marks, self.seen);
+    }
 };
 
 /// How a gateway's own disk is doing.
@@ -59,10 +62,11 @@ struct Pulse {
     std::vector<StoreMark> peers_marks;
     std::string renewal_warning;       ///< As in `FolderSecrets`.
     std::vector<DateStep> date_steps;  ///< The last few since it started, oldest first.
+    Duration largest_step{};           ///< The largest that any gateway is known to have seen.
     static auto fields(auto& self) {
         return std::tie(self.beat, self.ready, self.trouble, self.disk, self.stopped, self.load, self.mark,
                         self.running_for, self.date, self.date_error, self.peers_marks, self.renewal_warning,
-                        self.date_steps);
+                        self.date_steps, self.largest_step);
     }
 };
 

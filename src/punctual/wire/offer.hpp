@@ -55,6 +55,7 @@ struct Offer {
     Misdated misdated;
     std::uint64_t stored_bytes = 0;
     Duration keeps_for{};
+    bool coarse = false;  ///< `batches` had too many gaps for a message, so it names some that the sender lacks.
 
     [[nodiscard]] bool well_formed() const {
         return batches.well_formed() && stores.well_formed() && taken.well_formed() && damage.batches.well_formed() &&
@@ -63,7 +64,7 @@ struct Offer {
     static auto fields(auto& self) {
         return std::tie(self.batches, self.stores, self.mark, self.receivers_mark, self.checked_mark, self.awaits_offer,
                         self.awaits_taken, self.taken, self.damage, self.trimmed, self.misdated, self.stored_bytes,
-                        self.keeps_for);
+                        self.keeps_for, self.coarse);
     }
 };
 

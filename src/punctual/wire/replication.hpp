@@ -61,9 +61,10 @@ struct Pong {
     bool crowded = false;    ///< Its disk is so full that it trims for room, or soon will.
     Duration running_for{};  ///< As in `Pulse`.
     bool lacks_radios = false;
+    std::vector<TimeSpan> former_dates;  ///< What the time would be now, but for its own last few seconds' steps.
     static auto fields(auto& self) {
         return std::tie(self.ping_sent_at, self.utc, self.disk, self.controllers, self.crowded, self.running_for,
-                        self.lacks_radios);
+                        self.lacks_radios, self.former_dates);
     }
 };
 
@@ -81,7 +82,10 @@ struct Page {
     /// That segment's birth, and the present, by the clock that ages the sender's rows.
     std::optional<UtcTime> birth;
     std::optional<UtcTime> age_clock;
-    static auto fields(auto& self) { return std::tie(self.batches, self.reached, self.birth, self.age_clock); }
+    Holdings lacks;  ///< All that was wanted, if the sender has none of it.
+    static auto fields(auto& self) {
+        return std::tie(self.batches, self.reached, self.birth, self.age_clock, self.lacks);
+    }
 };
 
 /// Where flows' serials stand, for a gateway that has yet to hear them. The checkpoints have no state.
@@ -154,9 +158,15 @@ struct MeshBytes {
     static auto fields(auto& self) { return std::tie(self.bytes); }
 };
 
-using ToPeer =
-    std::variant<Batch, Synced, Ping, Pong, Offer, Want, Page, SerialBlocks, DirectoryStamp, DirectoryUpdate,
-                 BootCounts, Revoked, Checkpoints, PeerCustody, MeshBytes, Poll, PollAnswer, DirectorySaved, PlantKeys>;
+/// The streams that the sender's store had when it was taken over from 0.1.0. If there are any, it opens each link.
+struct AdoptedStreams {
+    std::vector<StreamId> streams;
+    static auto fields(auto& self) { return std::tie(self.streams); }
+};
+
+using ToPeer = std::variant<Batch, Synced, Ping, Pong, Offer, Want, Page, SerialBlocks, DirectoryStamp, DirectoryUpdate,
+                            BootCounts, Revoked, Checkpoints, PeerCustody, MeshBytes, Poll, PollAnswer, DirectorySaved,
+                            PlantKeys, AdoptedStreams>;
 
 }  // namespace punctual::wire
 

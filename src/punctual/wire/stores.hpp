@@ -38,6 +38,23 @@ struct StoreMark {
     static auto fields(auto& self) { return std::tie(self.store, self.start, self.progress, self.life, self.address); }
 };
 
+struct DatedMark {
+    StoreMark mark;
+    UtcTime date;  ///< When it was seen, by the gateways' time of day.
+
+    bool operator==(const DatedMark&) const = default;
+    static auto fields(auto& self) { return std::tie(self.mark, self.date); }
+};
+
+/// What a client has seen of the stores. It keeps this in its folder, so that it is still a witness after a restart.
+struct StoresSeen {
+    std::vector<DatedMark> marks;
+    Duration largest_step{};  ///< Of the time of day by which they dated rows.
+
+    bool operator==(const StoresSeen&) const = default;
+    static auto fields(auto& self) { return std::tie(self.marks, self.largest_step); }
+};
+
 /// Rows that a store could not have copied when another went, because they were damaged.
 struct DamagedRows {
     StoreId holder{};
