@@ -20,7 +20,8 @@ gateway that `apply` had kept, and for edited channels. A restart during a chang
 |---|---|---|
 | a row that asks for more | held | held if `apply` has not granted as much |
 | adding a gateway, or removing one that answers | held | held if a change is open, or `apply` has kept that gateway |
-| channels | held | taken |
+| a row that a killed `apply` left on trial | stays | taken back |
+| channels | held | held if `apply` has refused some, and would refuse these |
 
 What `apply` can't do is taken as before: removing dead gateways, and changing one's role or letter case.
 

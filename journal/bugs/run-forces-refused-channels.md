@@ -1,9 +1,13 @@
-# `run` takes channels that `apply` has refused
+# `run` took channels that `apply` had refused
 
-**Found by** a tester of the fixes to keys and changes, a model.
+**Found by** a tester, a model, on the real programs.
 
-**Showed:** a device on another machine was no longer heard. 0.3.0 does this too.
-**Cause:** `Ungranted` has no channels.
-**Fix:** none yet. It should have them.
-**Cost:** None.
-**Test:** `test_known_issue_run_leaves_out_channels_that_apply_refused`.
+**Showed.** A device on another machine was not heard after a restart of `run`, and nothing said why.
+
+**Cause.** `apply.ungranted` had no channels.
+
+**Fix.** `apply` notes the refusal. From then until the next `apply`, a stopped plant holds back every list that `apply` would refuse, and says how to force it.
+
+**Cost.** None.
+
+**Test.** `test_run_leaves_out_channels_that_apply_refused`.

@@ -3,7 +3,6 @@
 
 #include "gateway/cluster.hpp"
 #include "punctual/core/lineage.hpp"
-#include "support/known_issue.hpp"
 
 namespace punctual::testing {
 namespace {
@@ -95,10 +94,11 @@ protected:
     }
 
     /// Only gateway 0 saves the first, and it is off while the second is proposed.
-    void propose_across_a_power_cut(const Directory& first, const Directory& second) {
+    void propose_across_a_power_cut(Directory first, const Directory& second, std::uint64_t made_from = 0) {
         for (std::size_t i = 1; i < cluster.client(); ++i) cluster[i].sync_time = 1s;
-        cluster.send(0, wire::DirectoryUpdate{first});
+        cluster.send(0, wire::DirectoryUpdate{first, made_from});
         cluster.run_for(50ms);
+        first.version = 2;
         EXPECT_EQ(cluster[0].mesh_directory, first);
         for (std::size_t i = 0; i < cluster.client(); ++i) {
             cluster[i].writing.reset();
@@ -133,12 +133,11 @@ TEST_P(RivalLists, ThoseThatOneGatewayHadSavedAtAPowerCutGiveWay) {
 
 using RivalsAmongThree = RivalLists;
 
-TEST_P(RivalsAmongThree, KnownIssueAnUnconfirmedProposalThatSkipsAVersionUndoesAChange) {
+TEST_P(RivalsAmongThree, AnUnconfirmedProposalThatSkipsAVersionUndoesNoChange) {
     Directory skipping = cluster.directory;
     skipping.version = 3;
-    propose_across_a_power_cut(skipping, other);
-    expect_known_issue(cluster[1].mesh_directory.devices,
-                       {.right = ::testing::Eq(other.devices), .at_worst = ::testing::Eq(skipping.devices)});
+    propose_across_a_power_cut(skipping, other, cluster.directory.version);
+    expect_everywhere(other);
 }
 
 TEST_P(RivalsAmongThree, StayTiedButStoreReadingsUntilTheThirdGatewayIsBack) {

@@ -5,52 +5,13 @@ from pathlib import Path
 from unittest import mock
 
 from known_issue import equal_to, expect_known_issue
-from live_plant import DEVICES, eventually
+from live_plant import eventually
 from spread_plant import SpreadTest, takes_calls
 
 
 class CopiedState(SpreadTest):
     def device_file(self) -> bytes:
         return (self.state / "devices/PT-1.device").read_bytes()
-
-    def set_channels(self, *channels: int) -> None:
-        (self.plant / "plant.toml").write_text(f'name = "small"\n[radio]\nchannels = {list(channels)}\n')
-
-    def test_known_issue_a_backup_provisions_the_channels_in_use(self) -> None:
-        self.set_channels(11, 12, 13, 14)
-        self.provision()
-        former = self.device_file()
-        self.back_up()
-        self.set_channels(21, 22, 23, 24)
-        self.spread()
-        in_use = self.device_file()
-        self.restore()
-        self.punctual("provision", self.plant, "--addresses=addresses.toml", "--state=state")
-        expect_known_issue(self.device_file(), right=equal_to(in_use), at_worst=equal_to(former))
-
-    def test_known_issue_run_leaves_out_channels_that_apply_refused(self) -> None:
-        self.set_channels(11, 12, 13, 14)
-        run = self.run_plant()
-        in_use = self.device_file()
-        self.set_channels(21, 22, 23, 24)
-        self.punctual("apply", self.plant, status=2)
-        self.finish(run, interrupt=True)
-        self.run_plant()
-        expect_known_issue(self.device_file() == in_use, right=equal_to(True), at_worst=equal_to(False))
-
-    def test_known_issue_an_old_client_finds_a_gateway_that_a_start_has_added(self) -> None:
-        self.finish(self.run_plant(), interrupt=True)
-        client = self.copy("clients/operator")
-        (self.plant / "devices.csv").write_text(DEVICES + "GW-4,gateway,10,10\n")
-        self.run_plant()
-
-        def finds_it(*access: str | Path) -> bool:
-            return any("GW-4" in event.values() and "working" in event.values()
-                       for event in self.attempt("watch", "--for", "5", *access))
-
-        eventually(finds_it)
-        eventually(lambda: self.readings("--access", client))
-        expect_known_issue(finds_it("--access", client), right=equal_to(True), at_worst=equal_to(False))
 
     def test_known_issue_a_renewal_on_a_copy_leaves_the_original_its_keys(self) -> None:
         self.finish(self.run_plant(), interrupt=True)

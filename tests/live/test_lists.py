@@ -1,7 +1,9 @@
 """A running plant whose state folder goes back, and changes that `apply` has to take back."""
 import json
+import os
 import shutil
 import signal
+from pathlib import Path
 
 from known_issue import expect_known_issue
 from live_plant import DEVICES, FLOWS, GATEWAYS, ServingTest, eventually
@@ -161,10 +163,12 @@ class Lists(ServingTest):
         self.punctual("apply", self.plant, status=2)
         self.assertTrue(limits.exists())
 
-    def kill_a_trial(self) -> None:
+    def kill_a_trial(self, whole_machine: bool = True) -> None:
         self.edit(FLOWS.replace(",q\n", ",q,max\n").replace("PT-1,up,200,500,0.9", "PT-1,up,100,500,0.9,61.5"))
         apply = self.start("apply", self.plant, "--watch", "6")
         eventually(lambda: "61.5" in self.listed())
+        if whole_machine:
+            os.kill(int(Path(f"/proc/{apply.pid}/task/{apply.pid}/children").read_text()), signal.SIGKILL)
         apply.kill()
         apply.wait()
 
@@ -187,7 +191,24 @@ class Lists(ServingTest):
         apply.communicate()
         self.assertNotIn("61.5", self.listed())
 
-    def test_known_issue_a_killed_trial_leaves_the_old_row(self) -> None:
+    def test_a_killed_trial_leaves_the_old_row(self) -> None:
+        self.run_plant()
+        self.kill_a_trial(whole_machine=False)
+        eventually(lambda: not (self.state / "apply.trial").exists())
+        self.assertNotIn("61.5", self.listed())
+        self.assertIn("PT-1.PV", self.listed())
+
+    def test_a_trial_that_a_power_cut_ends_leaves_the_old_row(self) -> None:
+        run = self.run_plant()
+        self.kill_a_trial()
+        for _ in range(2):
+            self.finish(run, interrupt=True)
+            run = self.run_plant()
+            self.assertNotIn("61.5", self.listed())
+        self.punctual("apply", self.plant, "--watch", "6")
+        self.assertIn("61.5", self.listed())
+
+    def test_known_issue_a_trial_whose_machine_dies_beside_a_running_plant_leaves_the_old_row(self) -> None:
         self.run_plant()
         self.kill_a_trial()
         expect_known_issue(self.listed(), right=lambda rows: "61.5" not in rows,

@@ -73,7 +73,7 @@ class RenamedGateways(LiveTest):
         (self.scratch / "backup").rename(folder)
         self.run_gateways()
 
-    def test_a_backup_links_to_a_newer_gateway_that_is_the_only_one_in_reach(self) -> None:
+    def link_a_backup_to_a_newer_gateway(self, *newer_options: str) -> None:
         folder = self.state / "gateways/GW-2"
         shutil.copytree(folder, self.scratch / "backup")
         self.rename(0)
@@ -83,11 +83,16 @@ class RenamedGateways(LiveTest):
         (self.scratch / "backup").rename(folder)
         port = self.free_port()
         self.start("gateway", folder, f"--metrics={port}")
-        newer_folder = self.state / "gateways" / self.names[0]
-        newer = self.start("gateway", newer_folder)
+        newer = self.start("gateway", self.state / "gateways" / self.names[0], *newer_options)
         eventually(lambda: is_one("serving", port))
         self.finish(newer, interrupt=True)
-        self.assertEqual((newer_folder / "dialled").read_text(), "GW-2\n")
+
+    def test_a_backup_links_to_a_newer_gateway_that_is_the_only_one_in_reach(self) -> None:
+        self.link_a_backup_to_a_newer_gateway()
+
+    def test_a_newer_gateway_notes_that_it_has_to_dial_a_backup_that_cannot_reach_it(self) -> None:
+        self.link_a_backup_to_a_newer_gateway(f"--listen=127.0.0.1:{self.free_port()}")
+        self.assertEqual((self.state / "gateways" / self.names[0] / "dialled").read_text(), "GW-2\n")
 
     def test_a_start_that_finds_its_port_taken_puts_nothing_in_doubt(self) -> None:
         with socket.create_server(("127.0.0.1", 0)) as taken:

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "punctual/core/lineage.hpp"
 #include "punctual/core/membership.hpp"
 #include "punctual/host/setup_file.hpp"
@@ -19,17 +21,12 @@ namespace punctual::change {
 namespace {
 
 namespace fs = std::filesystem;
+using live::OpenTrial;
 
 constexpr const char* stopped_text = "its watch was cut short";
 constexpr Duration worth_saying = 3s;
-
-/// In the state folder from before a trial begins until the gateways have its result.
-struct OpenTrial {
-    static constexpr std::string_view file = "apply.trial";
-    static constexpr std::string_view heading = "punctual trial 1\n";
-    Directory before;  ///< Of the flows, only those on trial.
-    static auto fields(auto& self) { return std::tie(self.before); }
-};
+/// For a killed `apply`'s trial to be taken back.
+constexpr Duration lock_patience = 10s;
 
 /// In the state folder while a gateway is being removed, for a later run that has to judge whether it may go.
 struct SoundFlows {
@@ -56,13 +53,32 @@ net::Descriptor lock(const live::StateFolder& state) {
     if (fs::exists(state.scenario_mark())) {
         throw BadInput("this plant plays a scenario, whose record is judged against the plant as it started");
     }
-    return live::lock_for_change(state);
+    const net::MachineTime limit = net::machine_now() + (live::has_open_trial(state) ? lock_patience : 0s);
+    for (;; std::this_thread::sleep_for(20ms)) {
+        try {
+            return live::lock_for_change(state);
+        } catch (const BadInput&) {
+            if (net::machine_now() >= limit) throw;
+        }
+    }
 }
 
-/// A state folder from a backup may name none of the gateways that run.
-client::Addresses with_those_of(const live::StateFolder& state, client::Addresses given) {
-    client::Addresses all = client::read_addresses(state.root / client::addresses_file);
-    all.gateways.merge(given.gateways);
+/// A state folder from a backup may name none of the gateways that run, or have addresses that they have left.
+client::Addresses with_those_of(net::Loop& loop, const live::StateFolder& state, const Options& options) {
+    const live::Path file = state.root / client::addresses_file;
+    client::Addresses all = client::read_addresses(file);
+    client::Addresses moved = all;
+    for (const auto& [gateway, endpoint] : options.addresses.gateways) {
+        if (moved.gateways.contains(gateway)) moved.gateways[gateway] = endpoint;
+    }
+    const auto any_answers = [&](const client::Addresses& also) {
+        return !live::Administrator(loop, state, also).read(live::known_numbering(state).directory).empty();
+    };
+    if (moved.gateways != all.gateways && !any_answers({}) && any_answers(moved)) {
+        all = moved;
+        if (!options.dry_run) net::write_private_file(file, to_toml(all));
+    }
+    all.gateways.insert(options.addresses.gateways.begin(), options.addresses.gateways.end());
     return all;
 }
 
@@ -90,7 +106,7 @@ Change::Change(net::Loop& loop, live::StateFolder state, net::Credential command
     : options_(std::move(options)),
       state_(std::move(state)),
       lock_(lock(state_)),
-      trial_(loop, {with_those_of(state_, options_.addresses), std::move(commander)}),
+      trial_(loop, {with_those_of(loop, state_, options_), std::move(commander)}),
       administrator_(loop, state_, options_.addresses),
       loaded_(std::move(loaded)) {
     const bool dry_run = options_.dry_run;
@@ -118,9 +134,9 @@ Change::Change(net::Loop& loop, live::StateFolder state, net::Credential command
         }
     }
     if (impossible.count() > 0 && !dry_run && written.version < running_.version) live::save_numbering(state_, known_);
-    take_channels(impossible);
+    take_channels(live::first_channels(state_, lists), impossible);
     wanted_ = renumber(loaded_.directory, known_, std::move(impossible)).directory;
-    discount_open_trial();
+    left_on_trial_ = live::discount_open_trial(state_, running_);
     differences_ = punctual::differences(running_, wanted_);
     for (const FlowEntry& flow : running_.flows) before_[flow.spec.id] = flow;
     add_moves();
@@ -129,27 +145,20 @@ Change::Change(net::Loop& loop, live::StateFolder state, net::Credential command
     new_addresses_.emplace(state_, added, options_.addresses);
 }
 
-void Change::discount_open_trial() {
-    const live::Path file = state_.root / OpenTrial::file;
-    if (!fs::exists(file)) return;
-    const Directory before = host::read_setup<OpenTrial>(file).before;
-    for (const FlowEntry& old : before.flows) {
-        const auto now = std::ranges::find(running_.flows, old.name, &FlowEntry::name);
-        if (now == running_.flows.end() || now->spec.id != old.spec.id || !live::is_harder(old.spec, now->spec))
-            continue;
-        left_on_trial_[old.spec.id] = now->spec;
-        live::put_back(running_, static_cast<std::size_t>(now - running_.flows.begin()), before, old);
-    }
-}
-
-void Change::take_channels(Mistakes& impossible) {
-    if (options_.channels.empty()) return;
-    const std::vector<Channel> first = provisioned_setup(state_).hardware.channels;
+void Change::take_channels(const std::vector<Channel>& first, Mistakes& impossible) {
     ChannelList present = known_.directory.band;
     if (options_.files_copied) present.earlier.clear();
     const ChannelList next = with_channels(present, first, options_.channels);
+    const auto other_mistakes = impossible.count();
     if (next.changes > present.changes) live::check_channels(next, impossible);
+    if (impossible.count() > other_mistakes && !options_.dry_run) {
+        live::Ungranted ungranted = live::read_ungranted(state_);
+        ungranted.channels = true;
+        live::note_ungranted(state_, ungranted);
+    }
     loaded_.directory.band = next;
+    loaded_.radio.hardware.channels = next.changes > 0 ? next.channels : first;
+    if (next.changes == 0 && first != provisioned_setup(state_).hardware.channels) files_outdated_ = true;
     if (next.changes == running_.band.changes) return;
     changed_channels_ = fmt::format("~ channels [{}] -> [{}]",
                                     fmt::join(running_.band.changes > 0 ? running_.band.channels : first, ", "),
@@ -215,6 +224,20 @@ Outcome Change::apply(Duration watch) {
     return outcome;
 }
 
+void Change::take_back() {
+    const std::set<std::string> wanted = gateway_names(wanted_);
+    const std::set<std::string> running = gateway_names(running_);
+    const auto is_proposal = [&](const Difference& each) {
+        return each.kind != Difference::Kind::changed && !wanted.contains(each.name) && !running.contains(each.name);
+    };
+    // The files would undo what a controller has added or removed since.
+    if (left_on_trial_.empty() || std::ranges::any_of(differences_, is_proposal)) return;
+    for (std::size_t row = 0; row < wanted_.flows.size(); ++row) held_.insert(row);
+    Outcome outcome;
+    put_in_force(outcome);
+    close_trial();
+}
+
 std::vector<std::size_t> Change::screen(Duration watch, Outcome& outcome) {
     const std::vector<std::size_t> harder(held_.begin(), held_.end());
     trial_.watch(ids_of(harder), watch);
@@ -241,7 +264,7 @@ void Change::try_out(std::vector<std::size_t> rows, Duration watch, Outcome& out
     trial_.forget_marks();
     put_in_force(outcome);
     std::erase_if(rows, [&](std::size_t row) { return trial_.is_uncommanded(wanted_.flows[row].spec.id); });
-    const auto take_back = [&](const std::function<std::string(FlowId)>& failure) {
+    const auto take_back_failed = [&](const std::function<std::string(FlowId)>& failure) {
         const auto failed = std::erase_if(rows, [&](std::size_t row) {
             const std::string why = failure(wanted_.flows[row].spec.id);
             if (!why.empty()) keep(row, why, outcome);
@@ -252,13 +275,13 @@ void Change::try_out(std::vector<std::size_t> rows, Duration watch, Outcome& out
     const net::MachineTime end = net::machine_now() + watch;
     while (!rows.empty() && net::machine_now() < end) {
         trial_.await_mark(ids_of(rows), end - net::machine_now());
-        take_back([&](FlowId flow) -> std::string {
+        take_back_failed([&](FlowId flow) -> std::string {
             if (trial_.marks().contains(flow)) return "it was tried, and marked: " + trial_.marks().at(flow);
             return trial_.interrupted() ? stopped_text : "";
         });
     }
     // One that was marked already may have needed the new row, and has had the whole watch to show that.
-    take_back([&](FlowId flow) {
+    take_back_failed([&](FlowId flow) {
         const std::string state = trial_.lack(flow);
         return state.empty() ? state : "it was tried, and is " + state;
     });
@@ -271,14 +294,18 @@ void Change::open_trial(const std::vector<std::size_t>& rows) const {
     net::write_private_file(state_.root / OpenTrial::file, host::setup_text(open));
 }
 
-void Change::close_trial() const {
+void Change::close_trial() {
+    left_on_trial_.clear();
     const live::Path file = state_.root / OpenTrial::file;
     if (fs::remove(file)) net::sync_folder_of(file);
 }
 
 void Change::note_ungranted() const {
     live::Ungranted ungranted{.needed_gateways = needed_gateways_};
-    for (const std::size_t row : held_) ungranted.flows.push_back(wanted_.flows[row]);
+    for (std::size_t row = 0; row < wanted_.flows.size(); ++row) {
+        const FlowEntry& flow = wanted_.flows[row];
+        if (held_.contains(row) || left_on_trial_.contains(flow.spec.id)) ungranted.flows.push_back(flow);
+    }
     live::note_ungranted(state_, ungranted);
 }
 

@@ -27,7 +27,7 @@ struct Outcome {
 struct Options {
     bool dry_run = false;
     client::Addresses addresses;    ///< Of the gateways that are added.
-    std::vector<Channel> channels;  ///< Those that the plant is to use. None leaves them as they are.
+    std::vector<Channel> channels;  ///< Those that the plant is to use.
     bool files_copied = false;      ///< Every device's file has the channels that are in force.
     Duration wait{};                ///< The longest that it waits for one stage of a change of gateways or channels.
     /// Is told of each such stage, and of what takes long.
@@ -48,17 +48,18 @@ public:
     [[nodiscard]] const std::string& changed_channels() const { return changed_channels_; }
     /// Watches the flows that ask for more for `watch` before the change and again after it.
     Outcome apply(Duration watch);
+    /// In the place of `apply`: gives the flows that an earlier one has left on trial their old rows, and changes no
+    /// other.
+    void take_back();
 
 private:
-    /// Takes a row that an earlier change left on trial for one that was never granted.
-    void discount_open_trial();
     void add_moves();
-    void take_channels(Mistakes& impossible);
+    void take_channels(const std::vector<Channel>& first, Mistakes& impossible);
     /// Lets go of the rows that what the flows do now does not speak against, and returns them.
     std::vector<std::size_t> screen(Duration watch, Outcome& outcome);
     void try_out(std::vector<std::size_t> rows, Duration watch, Outcome& outcome);
     void open_trial(const std::vector<std::size_t>& rows) const;
-    void close_trial() const;
+    void close_trial();
     void note_ungranted() const;
     void keep(std::size_t row, std::string reason, Outcome& outcome);
     void change_gateways(Duration watch, Outcome& outcome);

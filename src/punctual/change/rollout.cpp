@@ -12,8 +12,8 @@ Rollout roll_out(live::Administrator& administrator, const live::StateFolder& st
     client::Addresses addresses = client::read_addresses(state.root / client::addresses_file);
     live::follow_lists(addresses, loaded.directory, state);
     const live::GatewaySetup started = provisioned_setup(state);
-    loaded.radio.hardware = started.hardware;
-    if (loaded.directory.band.changes > 0) loaded.radio.hardware.channels = loaded.directory.band.channels;
+    const std::vector<Channel> channels = std::exchange(loaded.radio.hardware, started.hardware).channels;
+    loaded.radio.hardware.channels = channels;
     loaded.radio.gateway_radios = started.radios;
 
     live::provision(state, loaded, addresses);

@@ -5,9 +5,11 @@
 
 #include "punctual/air/survey.hpp"
 #include "punctual/change/change.hpp"
+#include "punctual/change/last_will.hpp"
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/live_options.hpp"
 #include "punctual/cli/shared_options.hpp"
+#include "punctual/live/provisioning/held_back.hpp"
 #include "punctual/live/provisioning/started_settings.hpp"
 
 namespace punctual::cli {
@@ -92,15 +94,24 @@ public:
         const client::Access access = running_.access(LivePlantOptions::Use::commanding);
         client::require_change_right(net::identity_of(access.credential));
         const Lines edited = live::edited_settings(running_.state(), folder_, plant);
-        net::Loop loop;
         const auto say = [this](const std::string& text) {
             fmt::print(json_ ? stderr : stdout, "{}\n", text);
             std::fflush(stdout);
         };
-        change::Change change(
-            loop, running_.state(), access.credential, std::move(plant),
-            {dry_run_, addresses_ ? client::read_addresses(*addresses_) : client::Addresses{},
-             live::channels_to_apply(running_.state(), folder_), files_copied_, from_seconds(wait_s_), say});
+        const live::StateFolder state = running_.state();
+        const change::Options options{dry_run_,
+                                      addresses_ ? client::read_addresses(*addresses_) : client::Addresses{},
+                                      live::channels_to_apply(state, folder_),
+                                      files_copied_,
+                                      from_seconds(wait_s_),
+                                      say};
+        const change::LastWill will([&] {
+            if (dry_run_ || !live::has_open_trial(state)) return;
+            net::Loop loop;
+            change::Change(loop, state, access.credential, plant, options).take_back();
+        });
+        net::Loop loop;
+        change::Change change(loop, state, access.credential, std::move(plant), options);
         Lines differences;
         for (const Difference& difference : change.differences()) differences.push_back(to_text(difference));
         if (!change.changed_channels().empty()) differences.push_back(change.changed_channels());

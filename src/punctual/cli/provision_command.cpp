@@ -30,12 +30,12 @@ public:
         const live::StateLease lease(state_ ? live::StateFolder{*state_}
                                             : live::usual_state_folder(options_.plant.folder));
         const net::Descriptor lock = live::lock_for_change(lease.folder());
-        const std::set<std::string> running = live::consult_gateways(
+        const live::Running running = live::consult_gateways(
             lease.folder(), {.loaded = plant.directory, .addresses = addresses, .recover = recover_});
         for (const std::string& held : live::hold_back(lease.folder(), running, plant, addresses, recover_))
             fmt::print(stderr, "{}\n", held);
         live::provision(lease.folder(), plant, addresses,
-                        recover_ && running.empty() ? live::Stores::lost : live::Stores::kept);
+                        recover_ && running.gateways.empty() ? live::Stores::lost : live::Stores::kept);
         live::note_origin(lease.folder(), options_.plant.folder);
         live::note_settings(lease.folder(), options_.plant.folder, options_.plant.overrides);
         live::keep_revoked_copy(lease.folder());

@@ -9,7 +9,8 @@ bool Administrators::on_bytes(Instant now, LinkId link, ByteView bytes) {
                    [&](const wire::ListsRequest& /*request*/) {
                        gateway_.outlet.send(
                            link, wire::Lists{gateway_.directory.directory(), gateway_.revocations.names(),
-                                             gateway_.flows_used(), gateway_.quorum.whole(), gateway_.renewals.keys()});
+                                             gateway_.flows_used(), gateway_.quorum.whole(), gateway_.renewals.keys(),
+                                             gateway_.first_channels});
                    },
                    [&](const wire::Renewal& renewal) {
                        gateway_.outlet.send(link, gateway_.renewals.on_administrator(renewal));

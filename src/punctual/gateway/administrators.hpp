@@ -25,6 +25,7 @@ public:
         std::function<void(Instant, const Directory&)> adopt;
         /// As in `wire::Lists`.
         std::function<std::uint32_t()> flows_used;
+        std::vector<std::uint8_t> first_channels;
     };
 
     explicit Administrators(Neighbours neighbours) : gateway_(std::move(neighbours)) {}

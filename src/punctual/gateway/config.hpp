@@ -42,6 +42,8 @@ struct GatewayConfig {
     Duration linger = 2ms;
     /// The rate at which copies older than 10 minutes are made again. Newer ones go as fast as they can.
     std::uint64_t old_repair_bytes_per_s = std::uint64_t{8} << 20;
+    /// The channels that it has started with. They are the plant's for as long as the lists name none.
+    std::vector<std::uint8_t> first_channels;
 };
 
 }  // namespace punctual

@@ -79,6 +79,7 @@ public:
 
 Gateway::Gateway(Instant now, GatewayConfig config, const RootConfig& root, const GatewayPorts& ports) {
     config.address = root.station.address;
+    config.first_channels = root.station.hardware.channels;
     config.boot_count = ports.boot_counter.read();
     config.first_start = config.boot_count == 0;
     logic_ = std::make_unique<Logic>(now, std::move(config), root, ports);

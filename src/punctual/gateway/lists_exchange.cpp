@@ -134,6 +134,9 @@ void ListsExchange::advance(Instant now) {
     const Directory& in_force = gateway_.directory.directory();
     if (proposed.version <= in_force.version || !same_gateways(proposed, in_force) || proposed.band != in_force.band)
         return;
+    // Lists that skipped a version would outrank its confirmed ones, even from a single disk. A controller of 0.3.0,
+    // which gives no `made_from`, repeats its proposal until it sees the version that it has asked for.
+    if (made_from != 0) proposed.version = made_from + 1;
     proposed.membership = in_force.membership;
     proposed.past.departures = in_force.past.departures;
     take_change(now, proposed);

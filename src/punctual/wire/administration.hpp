@@ -18,8 +18,9 @@ struct Lists {
     std::uint32_t flows_used = 0;
     bool whole = false;  ///< As in `PollAnswer`.
     PlantKeys keys;
+    std::vector<std::uint8_t> first_channels;  ///< As in `GatewayConfig`. A gateway of 0.3.0 sends none.
     static auto fields(auto& self) {
-        return std::tie(self.directory, self.revoked, self.flows_used, self.whole, self.keys);
+        return std::tie(self.directory, self.revoked, self.flows_used, self.whole, self.keys, self.first_channels);
     }
 };
 

@@ -129,7 +129,7 @@ Report run_plant(const RunSettings& settings, Plant plant, const Scenario& scena
     std::list<net::PortReservation> ports;
     client::Addresses addresses = settings.addresses ? client::read_addresses(*settings.addresses)
                                                      : free_addresses(state, plant.directory, ports);
-    const std::set<std::string> running =
+    const Running running =
         consult_gateways(state, {plant.directory, addresses, gateways_started_here(settings, plant.directory), true});
     // A scenario's events and record go by the rows of the files.
     if (!settings.scenario_file) {

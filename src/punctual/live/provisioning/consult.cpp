@@ -12,6 +12,7 @@
 #include "punctual/live/provisioning/plant_numbers.hpp"
 #include "punctual/live/provisioning/renewal_record.hpp"
 #include "punctual/live/provisioning/revoked_list.hpp"
+#include "punctual/live/provisioning/started_settings.hpp"
 #include "punctual/plant/plant.hpp"
 
 namespace punctual::live {
@@ -62,7 +63,7 @@ Numbering learn(const StateFolder& state, const GatewayLists& lists) {
     return with_lists(known_numbering(state), lists);
 }
 
-std::set<std::string> consult_gateways(const StateFolder& state, const Provisioning& next) {
+Running consult_gateways(const StateFolder& state, const Provisioning& next) {
     const Numbering known = known_numbering(state);
     if (known.directory.version == 0) return {};
     GatewayLists lists;
@@ -73,15 +74,16 @@ std::set<std::string> consult_gateways(const StateFolder& state, const Provision
         lists = Administrator(loop, state, next.addresses).read(known.directory);
     }
     if (!lists.is_complete(lists.members(known.directory))) recall_renewals(state);
-    std::set<std::string> running = lists.gateways();
+    Running running = lists.empty() ? Running{} : Running{lists.gateways(), first_channels(state, lists)};
+    const bool lists_may_change = is_edit(next.loaded, known) || has_open_trial(state);
     // This may be the plant's first start, although a gateway elsewhere answers already.
-    if (next.restart && !is_edit(next.loaded, known)) {
+    if (next.restart && !lists_may_change) {
         record_keys(state, lists.keys());
         return running;
     }
     note_answers(state, lists);
     if (next.recover) note_founded(state);
-    if (is_edit(next.loaded, known)) {
+    if (lists_may_change) {
         for (const std::string& name : local) lists.add(name, stored_lists(state.gateway(name)));
     }
     const Numbering learnt = with_lists(known, lists);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "punctual/live/provisioning/administrator.hpp"
-#include "punctual/plant/numbering.hpp"
+#include "punctual/live/provisioning/held_back.hpp"
 
 // A state folder may be a backup, and controllers change the lists without it. So what it gives out, and what it
 // revokes, goes by the gateways.
@@ -27,8 +27,8 @@ struct Provisioning {
 };
 
 /// Call it before `provision`. Throws BadInput if the lists have been edited, the plant may have run, and too few
-/// gateways can be read to know every number and key that it has used. Returns the gateways that have answered by wire.
-std::set<std::string> consult_gateways(const StateFolder& state, const Provisioning& next);
+/// gateways can be read to know every number and key that it has used.
+Running consult_gateways(const StateFolder& state, const Provisioning& next);
 
 /// Adds the names that the gateways in reach have revoked to the state folder.
 void learn_revoked(const StateFolder& state);

@@ -30,6 +30,8 @@ public:
     [[nodiscard]] const std::set<std::string>& revoked() const { return revoked_; }
     [[nodiscard]] std::uint32_t flows_used() const { return flows_used_; }
     [[nodiscard]] const PlantKeys& keys() const { return keys_; }
+    /// Each list of channels with which one of them has started.
+    [[nodiscard]] const std::set<std::vector<std::uint8_t>>& first_channels() const { return first_channels_; }
     /// Those that have been read.
     [[nodiscard]] std::set<std::string> gateways() const;
     [[nodiscard]] bool empty() const { return whole_.empty(); }
@@ -49,6 +51,7 @@ private:
     std::uint32_t flows_used_ = 0;
     std::map<std::string, bool> whole_;
     PlantKeys keys_;
+    std::set<std::vector<std::uint8_t>> first_channels_;
     std::string clash_;
 };
 

@@ -58,40 +58,74 @@ bool awaits_apply(const Directory& loaded, const Directory& in_force, const Ungr
            std::ranges::any_of(running, leaves) || (adds && !running.empty());
 }
 
+/// Returns those that are to stay, or none if the files may have their way.
+std::vector<Channel> held_channels(const StateFolder& state, const Running& running, const ChannelList& in_force,
+                                   const Ungranted& ungranted, const std::vector<Channel>& wanted) {
+    const bool plant_runs = !running.gateways.empty();
+    if (!plant_runs && !ungranted.channels) return {};
+    const std::vector<Channel> first = plant_runs ? running.first_channels : provisioned_setup(state).hardware.channels;
+    Mistakes refusal;
+    check_channels(with_channels(in_force, first, wanted), refusal);
+    if (!plant_runs && refusal.count() == 0) return {};
+    return in_force.changes > 0 ? in_force.channels : first;
+}
+
 }  // namespace
+
+Ungranted read_ungranted(const StateFolder& state) {
+    const Path file = state.root / Ungranted::file;
+    return exists(file) ? host::read_setup<Ungranted>(file) : Ungranted{};
+}
 
 void note_ungranted(const StateFolder& state, const Ungranted& ungranted) {
     const Path file = state.root / Ungranted::file;
-    if (!ungranted.flows.empty() || !ungranted.needed_gateways.empty()) {
+    if (!ungranted.flows.empty() || !ungranted.needed_gateways.empty() || ungranted.channels) {
         net::write_private_file(file, host::setup_text(ungranted));
     } else if (remove(file)) {
         net::sync_folder_of(file);
     }
 }
 
-std::vector<std::string> hold_back(const StateFolder& state, const std::set<std::string>& running, Plant& loaded,
+bool has_open_trial(const StateFolder& state) { return exists(state.root / OpenTrial::file); }
+
+std::map<FlowId, FlowSpec> discount_open_trial(const StateFolder& state, Directory& in_force) {
+    std::map<FlowId, FlowSpec> tried;
+    if (!has_open_trial(state)) return tried;
+    const Directory before = host::read_setup<OpenTrial>(state.root / OpenTrial::file).before;
+    for (const FlowEntry& old : before.flows) {
+        const auto now = std::ranges::find(in_force.flows, old.name, &FlowEntry::name);
+        if (now == in_force.flows.end() || now->spec.id != old.spec.id || !is_harder(old.spec, now->spec)) continue;
+        tried[old.spec.id] = now->spec;
+        put_back(in_force, static_cast<std::size_t>(now - in_force.flows.begin()), before, old);
+    }
+    return tried;
+}
+
+std::vector<std::string> hold_back(const StateFolder& state, const Running& running, Plant& loaded,
                                    client::Addresses& addresses, bool recover) {
     const Numbering known = known_numbering(state);
-    const Directory& in_force = known.directory;
-    const Path file = state.root / Ungranted::file;
-    const Ungranted ungranted = exists(file) ? host::read_setup<Ungranted>(file) : Ungranted{};
-    std::vector<std::string> held = hold_flows(loaded.directory, in_force, ungranted, !running.empty());
+    const bool plant_runs = !running.gateways.empty();
+    Directory in_force = known.directory;
+    // Gateways that run have such a row, and only `apply` takes it from all of them at once.
+    if (!plant_runs) discount_open_trial(state, in_force);
+    const Ungranted ungranted = read_ungranted(state);
+    std::vector<std::string> held = hold_flows(loaded.directory, in_force, ungranted, plant_runs);
     for (std::string& flow : held) flow += " stays as it is";
 
     const std::set<std::string> gateways = gateway_names(in_force);
     if (!recover && gateways != gateway_names(loaded.directory) &&
-        awaits_apply(loaded.directory, in_force, ungranted, running)) {
+        awaits_apply(loaded.directory, in_force, ungranted, running.gateways)) {
         list_gateways(loaded, gateways, known, state);
         follow_lists(addresses, in_force, state);
         held.push_back(fmt::format("The gateways stay {}", fmt::join(gateways, ", ")));
     }
-    if (!running.empty()) {
-        const std::vector<Channel> channels =
-            in_force.band.changes > 0 ? in_force.band.channels : provisioned_setup(state).hardware.channels;
-        if (!std::ranges::is_permutation(std::exchange(loaded.radio.hardware.channels, channels), channels))
-            held.push_back(fmt::format("The channels stay [{}]", fmt::join(channels, ", ")));
-    }
+    std::vector<Channel>& wanted = loaded.radio.hardware.channels;
+    const std::vector<Channel> channels = held_channels(state, running, in_force.band, ungranted, wanted);
+    if (!channels.empty() && !std::ranges::is_permutation(std::exchange(wanted, channels), channels))
+        held.push_back(fmt::format("The channels stay [{}]", fmt::join(channels, ", ")));
     for (std::string& sentence : held) sentence += " until `punctual apply` grants what the files ask for.";
+    if (!held.empty() && !plant_runs && !in_force.membership.change)
+        held.push_back(fmt::format("To force it, delete {}.", (state.root / Ungranted::file).string()));
     return held;
 }
 

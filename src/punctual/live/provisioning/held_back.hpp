@@ -17,14 +17,35 @@ struct Ungranted {
     static constexpr std::string_view heading = "punctual ungranted 1\n";
     std::vector<FlowEntry> flows;
     std::vector<std::string> needed_gateways;  ///< Their rows have been deleted.
-    static auto fields(auto& self) { return std::tie(self.flows, self.needed_gateways); }
+    bool channels = false;                     ///< A list with which some device's file has no channel in common.
+    static auto fields(auto& self) { return std::tie(self.flows, self.needed_gateways, self.channels); }
 };
 
+Ungranted read_ungranted(const StateFolder& state);
 void note_ungranted(const StateFolder& state, const Ungranted& ungranted);
 
-/// Call it between `consult_gateways`, which tells which gateways are `running`, and `provision`. Returns a sentence
+/// In the state folder from before a trial begins until the gateways have its result.
+struct OpenTrial {
+    static constexpr std::string_view file = "apply.trial";
+    static constexpr std::string_view heading = "punctual trial 1\n";
+    Directory before;  ///< Of the flows, only those on trial.
+    static auto fields(auto& self) { return std::tie(self.before); }
+};
+
+bool has_open_trial(const StateFolder& state);
+/// Puts back the rows that an `apply` has left on trial, since they were never granted. Returns them as they were
+/// tried.
+std::map<FlowId, FlowSpec> discount_open_trial(const StateFolder& state, Directory& in_force);
+
+/// What the gateways that have answered by wire tell. Both are empty if none has.
+struct Running {
+    std::set<std::string> gateways;
+    std::vector<Channel> first_channels;
+};
+
+/// Call it between `consult_gateways`, which tells what is `running`, and `provision`. Returns a sentence
 /// for the operator about each thing that it has put back. To `recover`, the gateways are left as the files have them.
-std::vector<std::string> hold_back(const StateFolder& state, const std::set<std::string>& running, Plant& loaded,
+std::vector<std::string> hold_back(const StateFolder& state, const Running& running, Plant& loaded,
                                    client::Addresses& addresses, bool recover = false);
 
 /// Leaves `loaded` with just these gateways. One whose row is gone is as `known` and the air last had it.

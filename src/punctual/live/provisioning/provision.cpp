@@ -91,6 +91,21 @@ void check_addresses(const Directory& directory, const client::Addresses& addres
     mistakes.throw_if_any();
 }
 
+/// Older folders don't name a gateway that is added, so their holders have its address only from the lists.
+void list_endpoints(Directory& next, const Directory& before, const client::Addresses& addresses) {
+    if (before.version == 0) return;
+    const std::set<std::string> were_listed = gateway_names(before);
+    std::vector<GatewayEndpoint>& endpoints = next.membership.endpoints;
+    for (const auto& [gateway, endpoint] : addresses.gateways) {
+        const auto listed = std::ranges::find(endpoints, gateway, &GatewayEndpoint::gateway);
+        if (listed != endpoints.end()) {
+            listed->endpoint = to_string(endpoint);
+        } else if (!were_listed.contains(gateway)) {
+            endpoints.push_back({gateway, to_string(endpoint)});
+        }
+    }
+}
+
 /// A certificate that is added to a plant ends together with the others. A part checks dates only while its own
 /// holds, so one that outlasted the others would refuse them all if a renewal were forgotten.
 Duration life_of_new_certificate(const StateFolder& state) {
@@ -176,7 +191,8 @@ void provision(const StateFolder& state, Plant& plant, const client::Addresses& 
     // Once the lists name channels, those count for more than any setup's.
     if (const ChannelList& band = known.directory.band; band.changes > 0)
         plant.directory.band = with_channels(band, {}, plant.radio.hardware.channels);
-    const Numbering numbering = renumber(plant.directory, known);
+    Numbering numbering = renumber(plant.directory, known);
+    list_endpoints(numbering.directory, known.directory, addresses);
     for (const Path& folder : {state.gateways(), state.devices(), state.clients()}) net::make_private_folder(folder);
     if (stores == Stores::kept) check_departures(state, known, numbering.directory);
     if (!fs::exists(state.authority())) {

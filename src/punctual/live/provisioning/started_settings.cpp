@@ -42,6 +42,12 @@ GatewaySetup provisioned_setup(const StateFolder& state) {
     throw BadInput(fmt::format("{} has no gateway's folder: provision the plant again", state.root.string()));
 }
 
+std::vector<Channel> first_channels(const StateFolder& state, const GatewayLists& lists) {
+    const std::vector<Channel> provisioned = provisioned_setup(state).hardware.channels;
+    const auto& started = lists.first_channels();
+    return started.empty() || started.contains(provisioned) ? provisioned : *started.begin();
+}
+
 void note_settings(const StateFolder& state, const Path& plant_folder, const std::vector<std::string>& overrides) {
     StartedSettings started{overrides};
     for (const auto& [key, value] : setting_values(plant_folder, overrides)) started.settings.push_back({key, value});

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "punctual/live/provisioning/gateway_lists.hpp"
 #include "punctual/live/provisioning/gateway_setup.hpp"
 #include "punctual/live/provisioning/state_folder.hpp"
 #include "punctual/plant/plant.hpp"
@@ -9,6 +10,9 @@ namespace punctual::live {
 
 /// That of one of the gateways, which has what all have in common. Throws BadInput if there is none.
 GatewaySetup provisioned_setup(const StateFolder& state);
+/// The channels of a plant whose lists name none. The gateways know better than the state folder, which may be a
+/// backup.
+std::vector<Channel> first_channels(const StateFolder& state, const GatewayLists& lists);
 
 /// Records the settings that `run` or `provision` has given the parts. `overrides` are those of `--set`.
 void note_settings(const StateFolder& state, const Path& plant_folder, const std::vector<std::string>& overrides);
@@ -16,7 +20,7 @@ void note_settings(const StateFolder& state, const Path& plant_folder, const std
 /// A line for each setting that has been edited since, such as "radio.channels: [11, 12] -> [15, 20]".
 /// `loaded` is the plant in `plant_folder`.
 std::vector<std::string> edited_settings(const StateFolder& state, const Path& plant_folder, const Plant& loaded);
-/// Those of plant.toml, with the overrides of the plant's start. None if its mesh can't change them while it runs.
+/// Those of plant.toml, with the overrides of the plant's start.
 std::vector<Channel> channels_to_apply(const StateFolder& state, const Path& plant_folder);
 
 }  // namespace punctual::live
