@@ -24,6 +24,15 @@ TEST(Rules, TellAControllersEditOfARowFromAnyOtherChange) {
     EXPECT_EQ(edited_rows(before, after), std::nullopt);
 }
 
+TEST(Rules, ARowAsksAgainWhileItKeepsAnyTermThatWasRefused) {
+    const FlowSpec in_force{.period = 200ms, .deadline = 500ms, .q = 0.9};
+    const FlowSpec refused{.period = 100ms, .deadline = 2ms, .q = 0.95};
+    EXPECT_TRUE(asks_again({.period = 200ms, .deadline = 2ms, .q = 0.9}, refused, in_force));
+    EXPECT_TRUE(asks_again({.period = 200ms, .deadline = 600ms, .q = 0.99}, refused, in_force));
+    EXPECT_TRUE(asks_again({.period = 100ms, .deadline = 500ms, .q = 0.9}, refused, in_force));
+    EXPECT_FALSE(asks_again({.period = 150ms, .deadline = 400ms, .q = 0.9}, refused, in_force));
+}
+
 TEST(Rules, NewChannelsMustHaveOneOfEveryListThatADeviceMayHave) {
     const auto mistakes_in = [](const ChannelList& list) {
         Mistakes mistakes;

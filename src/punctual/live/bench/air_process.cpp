@@ -69,13 +69,14 @@ void run_air(const Path& folder, Plant plant, const Scenario& scenario, std::opt
     }
     plant.directory.devices = std::move(sites.devices);
     plant.positions = std::move(sites.positions);
-    // `apply` may move the plant to any channel.
-    if (scenario.events.empty()) plant.radio.hardware.channels = Hardware{}.channels;
 
     net::Loop loop;
     const std::size_t thread_count = socket_threads.value_or(usual_socket_threads(plant.directory.devices.size()));
     std::optional<net::LinkThreads> threads;
     SupervisorLink supervisor(loop);
+    // A plant that `run` plays a scenario on takes no change. `apply` may move any other to any channel.
+    const bool may_change = scenario.events.empty() || !supervisor.has_supervisor();
+    if (may_change) plant.radio.hardware.channels = Hardware{}.channels;
     AirServer server(loop, plant, scenario);
     const auto start = supervisor.await_start();
     const net::MachineTime zero = start ? start->zero : net::machine_now();
@@ -96,7 +97,7 @@ void run_air(const Path& folder, Plant plant, const Scenario& scenario, std::opt
     });
 
     std::optional<AirBuilder> builder;
-    if (scenario.events.empty()) {
+    if (may_change) {
         builder.emplace(loop, folder, plant, server, [&](const std::string& text) { supervisor.tell(Notice{text}); });
     }
 

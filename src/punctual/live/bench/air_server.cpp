@@ -51,6 +51,7 @@ AirServer::Model::Model(Plant given, std::uint64_t seed, AirListener& listener)
 AirServer::AirServer(net::Loop& loop, const Plant& plant, const Scenario& scenario)
     : loop_(loop),
       seed_(scenario.seed),
+      events_(scenario.events),
       drift_ppm_(host::drift_allowance_ppm(plant.radio.hardware.clock_ppm)),
       model_(build(plant)),
       timer_(loop, [this] {
@@ -58,13 +59,14 @@ AirServer::AirServer(net::Loop& loop, const Plant& plant, const Scenario& scenar
           set_timer();
       }) {
     list_nodes();
-    for (const Event& event : scenario.events) air().schedule(event);
 }
 
 AirServer::~AirServer() = default;
 
 std::unique_ptr<AirServer::Model> AirServer::build(const Plant& plant) {
-    return std::make_unique<Model>(plant, seed_, static_cast<AirListener&>(*this));
+    auto model = std::make_unique<Model>(plant, seed_, static_cast<AirListener&>(*this));
+    for (const Event& event : events_) model->air.schedule(event);
+    return model;
 }
 
 void AirServer::list_nodes() {

@@ -68,6 +68,7 @@ private:
 
     net::Loop& loop_;
     std::uint64_t seed_;
+    std::vector<Event> events_;
     double drift_ppm_;
     std::unordered_map<Address, std::size_t> places_;
     std::unique_ptr<Model> model_;

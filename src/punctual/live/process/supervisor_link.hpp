@@ -23,6 +23,7 @@ public:
 
     explicit SupervisorLink(net::Loop& loop);
 
+    [[nodiscard]] bool has_supervisor() const { return link_ != nullptr; }
     /// Says that the process is ready, and returns when it has power. Nothing if there is no supervisor.
     std::optional<Start> await_start();
     /// Runs the loop until the process is told to finish, by an order or a signal.

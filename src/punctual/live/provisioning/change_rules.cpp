@@ -54,6 +54,15 @@ bool is_harder(const FlowSpec& before, const FlowSpec& after) {
            after.payload_bytes > before.payload_bytes || after.priority > before.priority;
 }
 
+bool asks_again(const FlowSpec& row, const FlowSpec& refused, const FlowSpec& in_force) {
+    const auto keeps = [&](auto term, auto harder) {
+        return harder(refused.*term, in_force.*term) && !harder(refused.*term, row.*term);
+    };
+    return keeps(&FlowSpec::deadline, std::less{}) || keeps(&FlowSpec::q, std::greater{}) ||
+           keeps(&FlowSpec::period, std::less{}) || keeps(&FlowSpec::min_period, std::less{}) ||
+           keeps(&FlowSpec::payload_bytes, std::greater{}) || keeps(&FlowSpec::priority, std::greater{});
+}
+
 bool needs_trial(const Directory& before, const FlowEntry& old, const FlowSpec& after) {
     return old.spec.direction == after.direction && is_harder(old.spec, after) &&
            flaw_in(old, format_of(before, old.spec.id)).empty();

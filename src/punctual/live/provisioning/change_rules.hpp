@@ -15,6 +15,8 @@ void check_channels(const ChannelList& next, Mistakes& mistakes);
 bool is_tighter(const FlowSpec& before, const FlowSpec& after);
 /// Whether it is tighter, sends more, or gives way sooner: whether the change could cost it its admission.
 bool is_harder(const FlowSpec& before, const FlowSpec& after);
+/// Whether the row keeps any of the harder terms of one that was refused. Any of them may have been the reason.
+bool asks_again(const FlowSpec& row, const FlowSpec& refused, const FlowSpec& in_force);
 /// Whether it is harder than flow `old` of `before`, and could go back to that. It could not to a row that breaks the
 /// rules, which a program of 0.3.0 may have put in force.
 bool needs_trial(const Directory& before, const FlowEntry& old, const FlowSpec& after);

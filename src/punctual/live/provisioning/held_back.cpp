@@ -20,11 +20,6 @@ std::map<std::string, const FlowEntry*> by_name(const std::vector<FlowEntry>& fl
     return found;
 }
 
-/// Whether a row is as hard as one that was refused, or has its tighter <D, q> whatever else has been eased.
-bool asks_again(const FlowSpec& row, const FlowSpec& refused, const FlowSpec& in_force) {
-    return !is_harder(row, refused) || (is_tighter(in_force, refused) && !is_tighter(row, refused));
-}
-
 /// Returns their names.
 std::vector<std::string> hold_flows(Directory& loaded, const Directory& in_force, const Ungranted& ungranted,
                                     bool plant_runs) {

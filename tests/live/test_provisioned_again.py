@@ -1,12 +1,11 @@
-"""Open bugs that need real parts to show. Each is expected at its test's last line."""
+"""Parts that run by themselves while the plant is provisioned again."""
 import shutil
 
-from known_issue import equal_to, expect_known_issue
 from live_plant import DEVICES, FLOWS, GATEWAYS, ServingTest, eventually
 from test_renamed_gateways import is_one
 
 
-class KnownIssues(ServingTest):
+class ProvisionedAgain(ServingTest):
     def provision_again(self) -> None:
         self.punctual("provision", self.plant, "--addresses", "addresses.toml", "--state", "state")
 
@@ -15,11 +14,12 @@ class KnownIssues(ServingTest):
             self.start("gateway", self.state / "gateways" / name)
         eventually(lambda: self.start("modbus", "--map").communicate()[0])
 
-    def test_known_issue_an_air_that_plays_events_hears_a_new_device(self) -> None:
-        self.scenario.write_text('duration_s = 600\n[[event]]\nat_s = 500\ntype = "loss"\ndrop = 0.1\n')
+    def test_an_air_that_plays_events_hears_a_new_device(self) -> None:
+        self.scenario.write_text('duration_s = 600\n[[event]]\nat_s = 0\ntype = "obstruct"\n'
+                                 'devices = ["PT-2"]\nloss_db = 100\n')
         self.start("air", self.plant, self.scenario, "--folder", self.provision() / "air")
         self.start_gateways()
-        self.start("devices", self.state / "devices", "PT-1")
+        self.start("devices", self.state / "devices", "PT-1", "PT-2")
         eventually(self.readings)
         (self.plant / "devices.csv").write_text(DEVICES + "PT-5,sensor,4,4\n")
         (self.plant / "flows.csv").write_text(FLOWS + "PT-5.PV,PT-5,up,200,500,0.9\n")
@@ -27,7 +27,7 @@ class KnownIssues(ServingTest):
         newcomer = self.start("devices", self.state / "devices", "PT-5")
         heard = {line["flow"] for line in self.attempt("watch", "--for", "6") if line["event"] == "reading"}
         self.assertIsNone(newcomer.poll())
-        expect_known_issue(heard, right=equal_to({"PT-1.PV", "PT-5.PV"}), at_worst=equal_to({"PT-1.PV"}))
+        self.assertEqual(heard, {"PT-1.PV", "PT-5.PV"})
 
     def test_a_gateways_backup_links_to_one_that_has_come_back(self) -> None:
         self.provision()
