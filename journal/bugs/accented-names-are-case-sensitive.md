@@ -1,9 +1,9 @@
-# Letter case counts in names with accents
+# Letter case counted in names with accents
 
 **Found by** a tester, a model, on the programs of 0.3.0.
 
-**Showed:** `Kühler` and `KÜHLER` are two loops.
-**Cause:** `folded` folds only ASCII.
-**Fix:** none yet. A flow's key and the saved numbering are derived from the folded name, so those must keep the old folding, and plants that have such twins must go on working.
-**Cost:** None.
-**Test:** `HiddenRows.KnownIssueLetterCaseSplitsALoopWhoseNameHasAnAccent`.
+**Showed:** `Kühler` and `KÜHLER` were two loops, and could be two flows.
+**Cause:** names were compared by `folded`, which knows only ASCII.
+**Fix:** `NameIndex` also finds a name by Unicode's case folding and composition, from utf8proc. `folded` stays, since keys and saved numbers derive from it, so lists in force that have such twins go on working.
+**Cost:** one more library. Files with twin flows or devices are now refused. To respell a running flow or device in such a letter is still a renaming, and `apply` shows it as one.
+**Test:** `HiddenRows.NeitherLetterCaseNorEncoding*`, `HiddenRows.TwoFlowsMustDiffer*`.

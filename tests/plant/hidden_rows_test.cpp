@@ -1,5 +1,4 @@
 #include "plant/plant_folder.hpp"
-#include "support/known_issue.hpp"
 
 // Ways in which a list could lose rows or columns with no mistake shown.
 namespace punctual {
@@ -83,12 +82,18 @@ TEST_F(HiddenRows, NorIsAShortWordOfTheUsersOwnTakenForLoop) {
         EXPECT_THAT(mistakes_with(slip), ElementsAre(HasSubstr("did you mean \"loop\"")));
 }
 
-TEST_F(HiddenRows, KnownIssueLetterCaseSplitsALoopWhoseNameHasAnAccent) {
+TEST_F(HiddenRows, NeitherLetterCaseNorEncodingSplitsALoopWhoseNameHasAnAccent) {
     write("flows.csv",
           "flow,device,direction,period_ms,deadline_ms,q,loop\nA,PT-1,up,100,100,0.9,Kühler\nB,PT-1,up,100,100,0.9,"
-          "KÜHLER\n");
-    const int second_loop = load_plant(folder).directory.flows.at(1).spec.loop;
-    expect_known_issue(second_loop, {.right = testing::Eq(1), .at_worst = testing::Eq(2)});
+          "KÜHLER\nC,PT-1,up,100,100,0.9,Ku\u0308hler\n");
+    EXPECT_THAT(load_plant(folder).directory.flows,
+                testing::AllOf(testing::SizeIs(3), testing::Each(testing::Field(&FlowEntry::loop, "Kühler"))));
+}
+
+TEST_F(HiddenRows, TwoFlowsMustDifferInMoreThanTheCaseOfALetterWithAnAccent) {
+    write("flows.csv",
+          "flow,device,direction,period_ms,deadline_ms,q\nÖl,PT-1,up,100,100,0.9\nöl,PT-1,up,100,100,0.9\n");
+    EXPECT_THAT(mistakes(), ElementsAre(HasSubstr("is on line 2 already")));
 }
 
 }  // namespace

@@ -44,8 +44,8 @@ std::vector<std::string> FlowChoice::take(const Directory& directory, const std:
     for (const std::string& name : names) {
         if (const auto flow = flows.find(name)) {
             flows_.insert(directory.flows[*flow].spec.id);
-        } else if (loops.find(name)) {
-            loops_.insert(folded(name));
+        } else if (const auto loop = loops.find(name)) {
+            loops_.insert(folded(loops.names()[*loop]));
         } else if (const auto device = devices.find(name)) {
             devices_.insert(directory.devices[*device].address);
         } else {

@@ -23,10 +23,11 @@ public:
         const std::string_view name = row.text(column_);
         if (name.empty()) return false;
         row.place().check_name(column_, name);
-        if (const std::size_t place = index_.add(name); place < lines_.size()) {
-            row.place().blame(fmt::format("{} {} is on line {} already", column_, shown(name), lines_[place]));
+        if (const auto place = index_.find(name)) {
+            row.place().blame(fmt::format("{} {} is on line {} already", column_, shown(name), lines_[*place]));
             return false;
         }
+        index_.add(name);
         lines_.push_back(row.place().line);
         return true;
     }
@@ -152,7 +153,8 @@ void read_flows(const Sheet& sheet, const NameIndex* devices, Directory& directo
         if (devices != nullptr) flow.spec.device = read_flow_device(row, *devices, directory);
         if (const std::string_view loop = row.text("loop"); !loop.empty()) {
             row.place().check_name("loop", loop);
-            const std::size_t place = loops.add(loop);
+            const auto known = loops.find(loop);
+            const std::size_t place = known ? *known : loops.add(loop);
             flow.loop = loops.names()[place];
             flow.spec.loop = static_cast<std::uint16_t>(place + 1);
         }

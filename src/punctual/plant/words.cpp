@@ -1,14 +1,27 @@
 #include "punctual/plant/words.hpp"
 
 #include <fmt/format.h>
+#include <utf8proc.h>
 
 #include <algorithm>
+#include <cstdlib>
+#include <memory>
 #include <numeric>
 
 #include "punctual/plant/limits.hpp"
 
 namespace punctual {
 namespace {
+
+// The same for names that differ only in the case of any letter, or in how their accents are encoded. `folded` knows
+// only ASCII, and has to stay so, since keys are derived from it.
+std::string caseless(std::string_view name) {
+    utf8proc_uint8_t* mapped = nullptr;
+    utf8proc_map(reinterpret_cast<const utf8proc_uint8_t*>(name.data()), std::ssize(name), &mapped,
+                 static_cast<utf8proc_option_t>(UTF8PROC_COMPOSE | UTF8PROC_CASEFOLD));
+    const std::unique_ptr<void, void (*)(void*)> text(mapped, std::free);
+    return std::string(text ? static_cast<const char*>(text.get()) : name);
+}
 
 // Levenshtein's distance.
 std::size_t edit_distance(std::string_view from, std::string_view to) {
@@ -66,12 +79,14 @@ std::string advice(std::string_view word, std::span<const std::string_view> cand
 std::size_t NameIndex::add(std::string_view name) {
     const auto [entry, is_new] = places_.try_emplace(folded(name), names_.size());
     if (is_new) names_.push_back(name);
+    caseless_places_.try_emplace(caseless(name), entry->second);
     return entry->second;
 }
 
 std::optional<std::size_t> NameIndex::find(std::string_view name) const {
-    const auto entry = places_.find(folded(name));
-    return entry == places_.end() ? std::nullopt : std::optional(entry->second);
+    if (const auto entry = places_.find(folded(name)); entry != places_.end()) return entry->second;
+    const auto entry = caseless_places_.find(caseless(name));
+    return entry == caseless_places_.end() ? std::nullopt : std::optional(entry->second);
 }
 
 }  // namespace punctual
