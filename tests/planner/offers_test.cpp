@@ -4,7 +4,6 @@
 
 #include "punctual/planner/plan_text.hpp"
 #include "punctual/sim/plant_builder.hpp"
-#include "support/known_issue.hpp"
 
 namespace punctual::planner {
 namespace {
@@ -84,18 +83,15 @@ TEST(Offers, TheTermsSuitTheCause) {
     EXPECT_FALSE(depends_on_terms("device_silent"));
 }
 
-TEST_F(Confirming, KnownIssueAnOfferedDeadlineMayPassTheRowsWatchdog) {
+TEST_F(Confirming, AnOfferThatPassesTheRowsWatchdogNamesTheOneThatItNeeds) {
     FlowSpec& valve = plant.directory.flows[2].spec;
     valve.direction = Direction::down;
     plant.directory.instruments.add({.flow = valve.id, .watchdog = 2s});
-    const Offers made =
-        confirm_offers(plant, {trial({true, true, false, true})}, {std::nullopt, std::nullopt, weaker, std::nullopt},
-                       [](const Plant& /*offered*/) {
-                           return std::vector{trial({true, true, true, true})};
-                       });
-    const Directory offered = with_terms(plant, made.terms).directory;
-    const Duration excess = valve.period + offered.flows[2].spec.deadline - offered.instruments.of(valve.id).watchdog;
-    expect_known_issue(to_ms(excess), {.right = testing::Le(0), .at_worst = testing::Le(1000)});
+    confirm({trial({true, true, true, true})});
+    const Directory offered = with_terms(plant, plan.offers.terms).directory;
+    EXPECT_EQ(offered.instruments.of(valve.id).watchdog, valve.period + weaker.deadline);
+    EXPECT_THAT(plan_text(plant, plan, {}), HasSubstr("with watchdog_ms raised to 3000"));
+    EXPECT_THAT(plan_json(plant, plan, {}), HasSubstr("\"watchdog_ms\": 3000"));
 }
 
 }  // namespace

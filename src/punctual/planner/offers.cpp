@@ -95,10 +95,19 @@ Scenario at_offered_rates(Scenario scenario, const Plant& plant, const Plant& of
     return scenario;
 }
 
+std::optional<Duration> longer_watchdog(const Plant& plant, std::size_t flow, const Terms& terms) {
+    const FlowSpec& spec = plant.directory.flows[flow].spec;
+    const Duration own = plant.directory.instruments.of(spec.id).watchdog;
+    const Duration least = std::max(spec.period, terms.min_period.value_or(0us)) + terms.deadline;
+    return own != 0us && own < least ? std::optional(least) : std::nullopt;
+}
+
 Plant with_terms(Plant plant, const std::vector<std::optional<Terms>>& terms) {
     for (std::size_t i = 0; i < terms.size(); ++i) {
         if (!terms[i]) continue;
         FlowSpec& flow = plant.directory.flows[i].spec;
+        if (const auto watchdog = longer_watchdog(plant, i, *terms[i]))
+            std::ranges::find(plant.directory.instruments.listed, flow.id, &Instrument::flow)->watchdog = *watchdog;
         flow.deadline = terms[i]->deadline;
         flow.q = terms[i]->q;
         flow.min_period = terms[i]->min_period.value_or(flow.min_period);

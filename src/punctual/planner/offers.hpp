@@ -31,6 +31,9 @@ std::vector<Terms> terms_to_try(const FlowSpec& flow, std::string_view cause, st
 /// period at which it was tried.
 std::vector<Terms> rates_to_try(const FlowSpec& flow, std::string_view cause, Duration pace);
 
+/// The least watchdog that a valve may have on these terms, if its row sets a shorter one.
+std::optional<Duration> longer_watchdog(const Plant& plant, std::size_t flow, const Terms& terms);
+
 Plant with_terms(Plant plant, const std::vector<std::optional<Terms>>& terms);
 /// The flows that are slower in `offered` than in `plant` keep to that in the alarms.
 Scenario at_offered_rates(Scenario scenario, const Plant& plant, const Plant& offered);

@@ -38,11 +38,17 @@ std::optional<Duration> offered_period(const Plan& plan, std::size_t flow) {
     return flow < plan.rates.terms.size() ? plan.rates.terms[flow].value_or(Terms{}).min_period : std::nullopt;
 }
 
-std::string offer_text(const Plan& plan, std::size_t flow) {
+std::string offer_text(const Plant& plant, const Plan& plan, std::size_t flow) {
+    const auto proviso = [&](const Terms& terms) {
+        const auto watchdog = longer_watchdog(plant, flow, terms);
+        return watchdog ? fmt::format(" with watchdog_ms raised to {}", to_ms(*watchdog)) : "";
+    };
     std::vector<std::string> offers;
-    if (const auto& terms = plan.offers.terms[flow]) offers.push_back(terms_text(terms->deadline, terms->q));
+    if (const auto& terms = plan.offers.terms[flow])
+        offers.push_back(terms_text(terms->deadline, terms->q) + proviso(*terms));
     if (const auto period = offered_period(plan, flow))
-        offers.push_back(fmt::format("its own terms at a message every {:g} ms", to_ms(*period)));
+        offers.push_back(fmt::format("its own terms at a message every {:g} ms", to_ms(*period)) +
+                         proviso(*plan.rates.terms[flow]));
     return offers.empty() ? "and no weaker terms are offered"
                           : fmt::format("could have {}", fmt::join(offers, ", or "));
 }
@@ -58,7 +64,7 @@ std::string trial_text(const Plant& plant, const Plan& plan, const Trial& trial)
         for (const std::size_t i : flows) {
             const FlowEntry& flow = plant.directory.flows[i];
             text += fmt::format("  {} {} {}\n      {}\n", flow.name, terms_text(flow.spec.deadline, flow.spec.q),
-                                offer_text(plan, i), reason_of(plant, trial, i));
+                                offer_text(plant, plan, i), reason_of(plant, trial, i));
         }
     }
     return text;
@@ -142,6 +148,11 @@ std::string plan_json(const Plant& plant, const Plan& plan, const PlanOptions& o
         row["rate"] =
             period ? Json{{"period_ms", to_ms(std::max(*period, flow.spec.period))}, {"min_period_ms", to_ms(*period)}}
                    : Json();
+        for (const auto& [key, terms] :
+             {std::pair{"offer", offer}, {"rate", period ? plan.rates.terms[i] : std::nullopt}}) {
+            if (const auto watchdog = terms ? longer_watchdog(plant, i, *terms) : std::nullopt)
+                row[key]["watchdog_ms"] = to_ms(*watchdog);
+        }
         flows.push_back(std::move(row));
     }
     return report::json_text(result, 1) + '\n';
