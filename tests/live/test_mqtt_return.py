@@ -3,11 +3,11 @@ import os
 import select
 import shutil
 import socket
+import ssl
 import subprocess
 import time
 from pathlib import Path
 
-from known_issue import equal_to, expect_known_issue
 from live_plant import ServingTest, eventually
 
 
@@ -84,7 +84,7 @@ class MqttReturn(ServingTest):
         self.silence("::1")
         self.find_restarted_broker_by_name()
 
-    def test_known_issue_a_first_address_that_accepts_and_says_nothing_does_not_hide_the_second(self) -> None:
+    def test_a_first_address_that_accepts_and_says_nothing_does_not_hide_the_second(self) -> None:
         mute = self.enterContext(socket.create_server(("::1", self.port), family=socket.AF_INET6))
         mute.settimeout(30)
         self.start_broker()
@@ -93,7 +93,18 @@ class MqttReturn(ServingTest):
         # The bridge gives up a connection that has had no answer for 5 s, and should then try the other address.
         outcome = eventually(lambda: "published" if self.published() else
                              "tried the first again" if select.select([mute], [], [], 0)[0] else None)
-        expect_known_issue(outcome, right=equal_to("published"), at_worst=equal_to("tried the first again"))
+        self.assertEqual(outcome, "published")
+
+    def test_it_asks_for_the_broker_by_name_though_it_connects_by_address(self) -> None:
+        listener = self.enterContext(socket.create_server(("127.0.0.1", self.port)))
+        listener.settimeout(30)
+        asked: list[str | None] = []
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(self.trusted, self.trusted.with_suffix(".key"))
+        context.sni_callback = lambda _socket, name, _context: asked.append(name)
+        self.start_bridge_by_name()
+        self.enterContext(context.wrap_socket(listener.accept()[0], server_side=True))
+        self.assertEqual(asked, ["localhost"])
 
     def test_it_soon_says_that_a_host_is_silent(self) -> None:
         self.silence("127.0.0.1")

@@ -1,11 +1,12 @@
 #include "punctual/bridge/broker_lag.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace punctual::bridge {
 
 void BrokerLag::on_probe(int id, net::MachineTime now) {
-    unanswered_.push_back({id, now});
+    unanswered_.push_back({id, now, std::exchange(just_drained_, false)});
     next_probe_ = now + probe_gap;
 }
 
@@ -13,19 +14,19 @@ void BrokerLag::on_answer(int id, net::MachineTime now) {
     const auto probe = std::ranges::find(unanswered_, id, &Probe::id);
     if (probe == unanswered_.end()) return;
     const Duration took = now - probe->sent;
-    if (round_trip_ && took > *round_trip_ + most_lag) {
-        // Dropping messages cures a backlog, so lateness that outlasts it belongs to the route.
-        late_since_ = late_since_.value_or(probe->sent);
-        if (probe->sent - *late_since_ >= new_route) round_trip_ = took;
-    } else {
-        late_since_.reset();
-        round_trip_ = std::min(round_trip_.value_or(took), took);
+    round_trip_ = probe->meets_no_backlog ? took : std::min(round_trip_.value_or(took), took);
+    if (stalled_since_ && probe->sent >= *stalled_since_) {
+        stalled_since_.reset();
+        just_drained_ = true;
+        next_probe_ = now;
     }
     unanswered_.erase(unanswered_.begin(), std::next(probe));
 }
 
-bool BrokerLag::stalled(net::MachineTime now) const {
-    return !unanswered_.empty() && now > unanswered_.front().sent + round_trip_.value_or(0us) + most_lag;
+bool BrokerLag::stalled(net::MachineTime now) {
+    const bool overdue = !unanswered_.empty() && now > unanswered_.front().sent + round_trip_.value_or(0us) + most_lag;
+    if (overdue && !stalled_since_) stalled_since_ = now;
+    return stalled_since_.has_value();
 }
 
 }  // namespace punctual::bridge

@@ -15,25 +15,27 @@ public:
     static constexpr Duration probe_gap = 50ms;
     /// Beyond the shortest round trip. It outlasts TCP's 200 ms before a lost segment is sent again.
     static constexpr Duration most_lag = 250ms;
-    /// If every probe has lagged for this long, the shortest round trip is measured afresh.
-    static constexpr Duration new_route = 2s;
 
     [[nodiscard]] bool wants_probe(net::MachineTime now) const { return now >= next_probe_; }
     void on_probe(int id, net::MachineTime now);
     /// An answer also stands for the probes before its own.
     void on_answer(int id, net::MachineTime now);
-    [[nodiscard]] bool stalled(net::MachineTime now) const;
+    /// Whether to drop a message. A stall lasts until the broker has worked off all that it was sent before, so the
+    /// next probe meets no backlog, and measures the route afresh.
+    [[nodiscard]] bool stalled(net::MachineTime now);
 
 private:
     struct Probe {
         int id = 0;
         net::MachineTime sent;
+        bool meets_no_backlog = false;
     };
 
     std::deque<Probe> unanswered_;
     net::MachineTime next_probe_ = net::MachineTime::min();
     std::optional<Duration> round_trip_;
-    std::optional<net::MachineTime> late_since_;
+    std::optional<net::MachineTime> stalled_since_;
+    bool just_drained_ = false;
 };
 
 }  // namespace punctual::bridge

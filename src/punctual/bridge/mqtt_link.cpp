@@ -6,7 +6,8 @@
 #include <openssl/ssl.h>
 
 #include <array>
-#include <asio/ip/address.hpp>
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
 #include <cerrno>
 #include <csignal>
 #include <future>
@@ -64,9 +65,41 @@ void check_authority(const std::filesystem::path& file) {
         throw std::runtime_error(file.string() + ": no certificate in PEM form can be read from it");
 }
 
-/// Makes one of libmosquitto's blocking calls that connect. Only those try a name's second address, and each would
-/// wait minutes for an address that is silent. The library has no limit to set, and can't be given one address while
-/// it checks the certificate for the name. So a signal makes its connect() fail with EINTR, and it goes on to the next.
+std::vector<std::string> addresses_of(const std::string& host) {
+    asio::io_context io;
+    std::error_code ignored;
+    std::vector<std::string> addresses;
+    for (const auto& each : asio::ip::tcp::resolver(io).resolve(host, "", {}, ignored))
+        addresses.push_back(each.endpoint().address().to_string());
+    return addresses;
+}
+
+/// libmosquitto is given one address at a time, so it does not know the broker's name. This makes OpenSSL send that
+/// name and demand it in the certificate, in place of libmosquitto's own check. `host` must outlive the client.
+void demand_name(mosquitto* client, std::string& host) {
+    const std::unique_ptr<SSL_CTX, void (*)(SSL_CTX*)> context(SSL_CTX_new(TLS_client_method()), SSL_CTX_free);
+    const bool is_set = context && X509_VERIFY_PARAM_set1_host(SSL_CTX_get0_param(context.get()), host.c_str(), 0) == 1;
+    require(is_set ? MOSQ_ERR_SUCCESS : MOSQ_ERR_TLS, host);
+    SSL_CTX_set_app_data(context.get(), host.data());
+    SSL_CTX_set_info_callback(context.get(), [](const SSL* session, int stage, int /*result*/) {
+        if (stage != SSL_CB_HANDSHAKE_START) return;
+        auto* beginning = const_cast<SSL*>(session);
+        SSL_set_tlsext_host_name(beginning, SSL_CTX_get_app_data(SSL_get_SSL_CTX(session)));
+        SSL_set_verify(beginning, SSL_VERIFY_PEER,
+                       [](int has_passed, X509_STORE_CTX* /*chain*/) { return has_passed; });
+    });
+    require(mosquitto_int_option(client, MOSQ_OPT_SSL_CTX_WITH_DEFAULTS, 1), "TLS");
+    require(mosquitto_void_option(client, MOSQ_OPT_SSL_CTX, context.get()), "TLS");
+}
+
+bool is_name(const std::string& host) {
+    std::error_code error;
+    asio::ip::make_address(host, error);
+    return static_cast<bool>(error);
+}
+
+/// Makes libmosquitto's blocking call that connects, which would wait minutes for an address that is silent. The
+/// library has no limit to set, so a signal makes its connect() fail with EINTR.
 int connect_within_limits(const std::function<int()>& connect) {
     // SIGURG is ignored by default, so an empty handler changes nothing else.
     struct sigaction interrupt {};
@@ -94,7 +127,7 @@ void check_password_is_safe(const BrokerSettings& settings) {
 
 MqttLink::MqttLink(const BrokerSettings& settings, const MqttMessage& will,
                    const std::function<void(const std::string&)>& on_wait)
-    : client_(new_client(this, will.topic), mosquitto_destroy) {
+    : broker_(settings.broker), client_(new_client(this, will.topic), mosquitto_destroy) {
     check_password_is_safe(settings);
     mosquitto* client = client_.get();
     require(mosquitto_int_option(client, MOSQ_OPT_PROTOCOL_VERSION, MQTT_PROTOCOL_V5), "MQTT 5");
@@ -109,27 +142,36 @@ MqttLink::MqttLink(const BrokerSettings& settings, const MqttMessage& will,
         check_authority(*settings.authority);
         require(mosquitto_tls_set(client, settings.authority->c_str(), nullptr, nullptr, nullptr, nullptr),
                 settings.authority->string());
+        if (is_name(broker_.host)) demand_name(client, broker_.host);
     }
     set_callbacks();
-    for (std::string told; const auto why = connect_first(settings.broker); std::this_thread::sleep_for(retry_delay)) {
+    for (std::string told; const auto why = connect_first(); std::this_thread::sleep_for(retry_delay)) {
         if (std::exchange(told, *why) != *why) on_wait(*why);
     }
     mosquitto_threaded_set(client, true);
     thread_ = std::jthread([this](const std::stop_token& stop) { keep_up(stop); });
 }
 
-std::optional<std::string> MqttLink::connect_first(const net::Endpoint& broker) {
-    int result = connect_within_limits(
-        [&] { return mosquitto_connect(client_.get(), broker.host.c_str(), broker.port, keep_alive_s); });
-    const net::MachineTime limit = net::machine_now() + patience;
-    while (answer_ < 0 && result == MOSQ_ERR_SUCCESS && net::machine_now() < limit) {
-        result = take_turn();
+int MqttLink::connect(const std::stop_token& stop) {
+    int result = MOSQ_ERR_EAI;
+    for (const std::string& address : addresses_of(broker_.host)) {
+        result = connect_within_limits(
+            [&] { return mosquitto_connect(client_.get(), address.c_str(), broker_.port, keep_alive_s); });
+        const net::MachineTime limit = net::machine_now() + patience;
+        while (!connected_ && result == MOSQ_ERR_SUCCESS && net::machine_now() < limit && !stop.stop_requested())
+            result = take_turn();
+        if (connected_ || result == MOSQ_ERR_PROTOCOL || stop.stop_requested()) break;
     }
+    return result;
+}
+
+std::optional<std::string> MqttLink::connect_first() {
+    const int result = connect({});
     if (connected_) return std::nullopt;
     const std::string failure = result == MOSQ_ERR_SUCCESS ? "it does not answer"
                                 : result == MOSQ_ERR_TLS   ? "it is not there, or does not speak TLS on that port"
                                                            : mosquitto_strerror(result);
-    const std::string name = "the broker at " + to_string(broker);
+    const std::string name = "the broker at " + to_string(broker_);
     if (const std::string why = objection(); !why.empty()) throw std::runtime_error(fmt::format("{}: {}", name, why));
     if (result == MOSQ_ERR_PROTOCOL) require(result, name);
     answer_ = -1;
@@ -139,10 +181,11 @@ std::optional<std::string> MqttLink::connect_first(const net::Endpoint& broker) 
 /// What no further try will mend, if anything.
 std::string MqttLink::objection() const {
     if (const long error = certificate_error_; error != X509_V_OK) {
-        // libmosquitto checks the name itself, and sets no code for it.
-        return fmt::format("its certificate is refused: {}", error == X509_V_ERR_UNSPECIFIED
-                                                                 ? "it is for another host"
-                                                                 : X509_verify_cert_error_string(error));
+        // libmosquitto checks an address itself, and sets no code for it.
+        return fmt::format("its certificate is refused: {}",
+                           error == X509_V_ERR_UNSPECIFIED || error == X509_V_ERR_HOSTNAME_MISMATCH
+                               ? "it is for another host"
+                               : X509_verify_cert_error_string(error));
     }
     if (const char* refusal = tls_refusal_) return refusal;
     const int answer = answer_;
@@ -168,7 +211,7 @@ void MqttLink::keep_up(const std::stop_token& stop) {
         if (take_turn() == MOSQ_ERR_SUCCESS) continue;
         connected_ = false;
         std::this_thread::sleep_for(retry_delay);
-        if (!stop.stop_requested()) connect_within_limits([this] { return mosquitto_reconnect(client_.get()); });
+        if (!stop.stop_requested()) connect(stop);
     }
 }
 

@@ -62,13 +62,16 @@ public:
 
 private:
     void set_callbacks();
+    /// Tries each of the broker's addresses, until one accepts. Returns libmosquitto's result for the last.
+    int connect(const std::stop_token& stop);
     /// Returns why no broker was reached, or nothing once one has accepted.
-    std::optional<std::string> connect_first(const net::Endpoint& broker);
+    std::optional<std::string> connect_first();
     [[nodiscard]] std::string objection() const;
     [[nodiscard]] bool keeps_up();
     void keep_up(const std::stop_token& stop);
     int take_turn();
 
+    net::Endpoint broker_;
     std::unique_ptr<mosquitto, void (*)(mosquitto*)> client_;
     std::atomic<int> answer_ = -1;  ///< The reason code of the broker's last CONNACK.
     std::atomic<bool> connected_ = false;
