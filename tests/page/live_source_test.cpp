@@ -7,7 +7,6 @@
 #include "punctual/page/documents.hpp"
 #include "punctual/sim/plant_builder.hpp"
 #include "punctual/sim/simulation.hpp"
-#include "support/known_issue.hpp"
 
 namespace punctual::page {
 namespace {
@@ -105,17 +104,20 @@ TEST(LiveSource, ShowsMissesAtTheTimeOfTheOutageAndNotOfItsEnd) {
     EXPECT_THAT(missed, testing::Each(testing::Le(5)));
 }
 
-TEST(LiveSource, KnownIssueATimeThatItDidNotSeeIsShownAsFreeOfFaults) {
+TEST(LiveSource, ATimeThatItDidNotSeeIsShownAsNotKnown) {
     WatchedOutage page({2});
+    const auto note_running = [&] { page.observer.act([&](ControlPort&) { page.live->note_running(); }); };
+    const auto moment = [&](int step) { return json::parse(moment_document(page.live->source(), step)); };
     page.watch_until(35s);
+    note_running();
     page.observer.pause();
     page.simulation.run_for(25s);
     page.observer.resume();
+    note_running();
     page.watch_until(70s);
-    const json moment = json::parse(moment_document(page.live->source(), 45));
-    // A gateway without a state is shown as working.
-    expect_known_issue(moment["devices"][2].value("state", std::string()),
-                       {.right = testing::Not(testing::IsEmpty()), .at_worst = testing::IsEmpty()});
+    EXPECT_EQ(moment(45)["devices"][2]["state"], "unknown");
+    EXPECT_EQ(moment(45)["timeline"]["unwatched"].size(), 1);
+    for (const int watched : {30, 65}) EXPECT_FALSE(moment(watched)["devices"][2].contains("state"));
 }
 
 }  // namespace

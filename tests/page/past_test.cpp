@@ -280,6 +280,17 @@ TEST_F(LivePast, AFlowsMarksStayWithTheLoopThatItWasIn) {
     EXPECT_EQ(loops[2]["since_s"], loops[1]["until_s"]);
 }
 
+TEST_F(LivePast, ALoopThatHasJustBeenAddedIsNotLostBeforeItsFirstAdmission) {
+    begin({});
+    run_for(100s);
+    builder.add_flow(builder.add_device(Role::sensor, {7, 9}), {.period = 1s, .deadline = 500ms, .q = 0.9});
+    builder.plant.directory.flows[1].loop = std::string("PIC-2");
+    apply();
+    run_for(60s);
+    ASSERT_EQ(moment()["flows"][1]["state"], "refused");
+    EXPECT_EQ(moment()["timeline"]["loops"], json::array());
+}
+
 TEST_F(LivePast, AnEarlierMomentHasTheListsOfItsTime) {
     begin({{40s, 10s, event::PowerOff{{3}}}});
     run_for(100s);

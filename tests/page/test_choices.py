@@ -65,6 +65,12 @@ class Choices(PageTest):
         self.wait_for_text("#clock", ":")
         self.assertEqual(self.texts("#clock"), [clock.replace("Now,", "At")])
 
+    def test_a_link_whose_moment_is_gone_says_so(self) -> None:
+        self.open_live()
+        self.browser.execute_script("location.hash = 't=2020-01-01T00:00:00.000Z&now'")
+        self.wait_for_text("#clock", "The link's moment is no longer kept")
+        self.assertFalse(self.in_the_past())
+
     def test_a_link_scrolls_to_its_flow(self) -> None:
         subprocess.run([PUNCTUAL, "sim", PILOT, "--record", self.folder / "record"], capture_output=True, check=True)
         last = (PILOT / "flows.csv").read_text().splitlines()[-1].partition(",")[0]
@@ -96,6 +102,8 @@ class Choices(PageTest):
         self.assertTrue(self.browser.find_element(By.ID, "events").is_displayed())
         self.assertIn("68 flows", self.texts("#subtitle")[0])
         self.assertEqual(sum(int(count) for count in self.texts("#states b")), 68)
+        self.browser.find_element(By.ID, "clear").click()
+        self.wait_for_text("#flow-count", "68 and 1 not listed")
 
         self.browser.execute_script("location.hash = arguments[0]", before)
         self.wait_for_text("#flow-name", old_terms)

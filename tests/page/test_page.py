@@ -138,6 +138,26 @@ class Page(PageTest):
             self.assertFalse({device["via"] for device in moment["devices"]} & set(lost))
             self.assertEqual([moment["devices"][each]["load"] for each in lost], [0] * len(lost))
 
+    def test_a_flow_has_as_many_hops_as_the_map_draws_just_after_a_gateways_loss(self) -> None:
+        url = self.view(PILOT, self.record_of("rerouted", PILOT, TWO_LOST))
+        plant = json.load(urlopen(url + "plant.json"))
+        for step in range(69, 76):
+            moment = json.load(urlopen(f"{url}moment/{step}.json"))
+            for flow, now in zip(plant["flows"], moment["flows"], strict=True):
+                way = [flow["device"]]
+                while (via := moment["devices"][way[-1]]["via"]) not in (None, *way):
+                    way.append(via)
+                if not flow["down"] and plant["devices"][way[-1]]["role"] == "gateway":
+                    self.assertEqual(now["hops"], len(way) - 1, (step, flow["name"]))
+
+    def test_an_alarm_that_blames_a_gateway_does_not_call_it_a_relay_or_on_trial(self) -> None:
+        self.browser.get(self.view(PILOT, self.folder / "record"))
+        labels = self.browser.execute_script(
+            "const plant = {devices: [{name: 'GW-1', role: 'gateway'}]};"
+            "return import('./lists.js').then(({labelOf}) => arguments[0].map((title) =>"
+            "    labelOf(plant, {title, blame: 0})))", ["on trial", "busy relay"])
+        self.assertEqual(labels, ["On trial after trouble at GW-1", "Busy gateway: GW-1"])
+
     def test_a_long_record_opens_at_a_gateways_short_loss(self) -> None:
         plant = self.plant_of("long plant", LONG_PLANT)
         self.browser.get(self.view(plant, self.record_of("long", plant, LONG_SCENARIO)))
@@ -225,8 +245,9 @@ class Page(PageTest):
         self.wait_for_text("#links .entry", "B → A")
         self.assertRegex(self.texts("#links .entry")[0], r"(?s)^C\b.*marked: device silent")
 
-        self.browser.find_element(By.CSS_SELECTOR, "#links .entry").click()
+        self.browser.find_element(By.CSS_SELECTOR, "#links .entry").send_keys(Keys.ENTER)
         self.wait_for_text("#links .channels", "26")
+        self.assertIn("Show all", self.texts("#links :focus")[0])
         self.assertNotIn("good", self.texts("#links .entry b"))
         self.browser.find_element(By.ID, "time").send_keys(Keys.LEFT * 10)
         self.wait_for_text("#links .entry b", "good")

@@ -161,6 +161,15 @@ Json loops_json(const Source& source) {
     return found;
 }
 
+Json unwatched_json(const Source& source) {
+    Json found = Json::array();
+    for (const auto& [from, until] : source.unwatched) {
+        if (source.board.step_of(until) >= source.board.first_step())
+            found.push_back({{"since_s", in_seconds(from)}, {"until_s", in_seconds(until)}});
+    }
+    return found;
+}
+
 Json timeline_json(const Source& source, const DevicePlaces& place_of) {
     const Board& board = source.board;
     const Step first = board.first_step();
@@ -189,6 +198,7 @@ Json timeline_json(const Source& source, const DevicePlaces& place_of) {
             {"missed", missed},
             {"marked", marked},
             {"spells", spells_json(source, place_of)},
+            {"unwatched", unwatched_json(source)},
             {"loops", loops_json(source)}};
 }
 
@@ -260,7 +270,7 @@ std::string moment_document(const Source& source, std::optional<Step> wanted) {
         }
         flows.push_back({{"state", state.state_text},
                          {"reason", state.reason},
-                         {"hops", path.hops},
+                         {"hops", routes.hops(listing.entry.spec).value_or(path.hops)},
                          {"bound_ms", tenths(path.bound_ms)},
                          {"budget_left", path.budget_left},
                          {"longest_ms", tenths(lately.longest_ms)},
@@ -274,6 +284,9 @@ std::string moment_document(const Source& source, std::optional<Step> wanted) {
         if (!listing.listed) flows.back()["unlisted"] = true;
         if (listing.entry != directory.flows[i]) flows.back()["entry"] = flow_json(listing.entry, place_of);
     }
+    const bool unwatched = std::ranges::any_of(source.unwatched, [&](Span span) {
+        return board.step_of(span.from) <= step && step < board.step_of(span.until);
+    });
     Json devices = Json::array();
     for (const DeviceEntry& device : directory.devices) {
         const auto hop = routes.first_hops().find(device.address);
@@ -283,11 +296,14 @@ std::string moment_document(const Source& source, std::optional<Step> wanted) {
         if (!board.is_listed(device.address, step)) devices.back()["unlisted"] = true;
         if (const Spell* spell = board.spell(device.address, step))
             devices.back().update({{"state", spell->state}, {"reason", spell->reason}});
+        if (device.role == Role::gateway && (unwatched || source.unheard.contains(device.address)))
+            devices.back().update({{"state", name(GatewayState::unknown)}, {"reason", ""}});
     }
     return report::json_text({{"version", directory.version},
                               {"moves", source.moves},
                               {"started_ms", started_json(source)},
                               {"step", step},
+                              {"unwatched", unwatched},
                               {"flows", flows},
                               {"devices", devices},
                               {"unrouted", loads.unrouted_devices()},

@@ -6,6 +6,8 @@ namespace punctual::page {
 namespace {
 
 constexpr std::size_t most_waiting = 100'000;
+/// A shorter pause is too brief to hide a change of a gateway's state.
+constexpr Duration blinding_pause = 1s;
 
 }  // namespace
 
@@ -56,7 +58,13 @@ void LiveSource::note_moves() {
 
 void LiveSource::note_running() {
     const Instant now = port_.now();
-    if (std::exchange(ran_at_, now) < now - 3 * running_gap) resumed_ = now;
+    const Instant before = std::exchange(ran_at_, now);
+    if (before < now - 3 * running_gap) resumed_ = now;
+    if (before >= now - blinding_pause) return;
+    const std::scoped_lock lock(source_.mutex);
+    std::erase_if(source_.unwatched,
+                  [&](Span old) { return source_.board.step_of(old.until) < source_.board.first_step(); });
+    source_.unwatched.push_back({since_start(before), since_start(now)});
 }
 
 void LiveSource::note_paths() {
@@ -122,10 +130,10 @@ void LiveSource::on_status(const FlowStatus& status) {
 }
 
 void LiveSource::on_gateway(const GatewayStatus& status) {
-    // It takes seconds to be sure that a gateway which has never answered is lost, and it was so all that time.
-    const bool from_start = unheard_.erase(status.gateway) > 0 && status.state == GatewayState::lost;
-    if (status.state == GatewayState::unknown) unheard_.insert(status.gateway);
     const std::scoped_lock lock(source_.mutex);
+    // It takes seconds to be sure that a gateway which has never answered is lost, and it was so all that time.
+    const bool from_start = source_.unheard.erase(status.gateway) > 0 && status.state == GatewayState::lost;
+    if (status.state == GatewayState::unknown) source_.unheard.insert(status.gateway);
     source_.board.add_gateway(
         gateway_row(status, since_start(from_start ? started_ : std::max(status.since, started_))));
 }

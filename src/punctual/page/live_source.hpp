@@ -59,7 +59,6 @@ private:
     Instant resumed_ = Instant::min();
     Source source_;
     std::unordered_map<FlowId, Watched> flows_;
-    std::set<Address> unheard_;  ///< The gateways that have had no state since the start.
     std::vector<Seen> waiting_;  ///< For the board, while another thread has it.
     std::vector<std::pair<TrueTime, wire::NodeLinks>> waiting_links_;
 };

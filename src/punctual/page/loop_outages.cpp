@@ -13,11 +13,14 @@ struct Marked {
     bool closed = false;
 };
 
-std::vector<Marked> marks_of(const std::deque<report::Change>& changes) {
+std::vector<Marked> marks_of(const std::deque<report::Change>& changes, bool is_new) {
     std::vector<Marked> marks;
     bool lost = false;
     bool pending = true;
     for (const report::Change& change : changes) {
+        // A flow that has just been added can't be lost before it has first been admitted.
+        is_new = is_new && change.state != report::State::admitted;
+        if (is_new) continue;
         const bool was_pending = std::exchange(pending, change.state == report::State::pending);
         // A flow that is pending again, as under a new controller, is not back.
         if (pending || change.is_mark() == lost) continue;
@@ -64,7 +67,7 @@ std::vector<LoopOutage> loop_outages(const Board& board) {
     const auto& flows = board.directory().flows;
     for (std::size_t i = 0; i < flows.size(); ++i) {
         for (const auto& [loop, spans] : memberships_of(board.listings(i))) {
-            for (const Marked& mark : marks_of(board.changes(i))) {
+            for (const Marked& mark : marks_of(board.changes(i), !board.listings(i).front().listed)) {
                 for (const Span member : spans) loops[loop].add(flows[i].name, mark, member);
             }
         }

@@ -44,4 +44,11 @@ std::vector<Address> Routes::way_down(const FlowSpec& valve) const {
     return shortest;
 }
 
+std::optional<std::size_t> Routes::hops(const FlowSpec& flow) const {
+    const bool down = flow.direction == Direction::down;
+    const std::vector<Address> way = down ? way_down(flow) : way_up(flow.device);
+    const bool is_whole = !way.empty() && std::ranges::count(gateways_, down ? way.front() : way.back()) > 0;
+    return is_whole ? std::optional(way.size() - 1) : std::nullopt;
+}
+
 }  // namespace punctual::page

@@ -18,6 +18,8 @@ public:
     [[nodiscard]] std::vector<Address> way_up(Address device) const;
     /// The plan's route for a valve's commands, from its gateway on. Empty if none is known.
     [[nodiscard]] std::vector<Address> way_down(const FlowSpec& valve) const;
+    /// Of the way that the map draws for the flow. Absent unless that is known from end to end.
+    [[nodiscard]] std::optional<std::size_t> hops(const FlowSpec& flow) const;
 
 private:
     links::Snapshot plan_;

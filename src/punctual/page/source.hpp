@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -35,6 +36,10 @@ struct Source {
     std::map<FlowId, Sample> newest;
     /// A live plant's time 0.
     std::optional<UtcTime> started;
+    /// The times for which this process was held up, and so saw nothing of a live plant.
+    Spans unwatched;
+    /// A live plant's gateways that have had no state yet.
+    std::set<Address> unheard;
     /// A record's summary.json.
     std::string summary;
     /// A simulated run's frames on each link.

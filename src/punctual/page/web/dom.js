@@ -72,6 +72,7 @@ export function refill(parent, children) {
  */
 export function gatewayTone(state) {
   if (!state || state === "alone") return "ink";
+  if (state === "unknown") return "faint";
   return state === "slow_disk" || state === "needs_renewal" ? "degraded" : "refused";
 }
 

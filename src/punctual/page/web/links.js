@@ -103,5 +103,10 @@ export function showLinks({ totals, devices }, onPick) {
   const entries = devices.flatMap((device) => (device.links ? deviceInFull : deviceLine)(device, onPick));
   if (totals === null) entries.push(element("p", "No survey of the links is known for this moment.", "note"));
   if (totals) entries.unshift(element("p", `${totals}. The worst ${devices.length}:`, "note"));
-  refill(find("links", HTMLElement), entries);
+  const panel = find("links", HTMLElement);
+  const hadFocus = panel.contains(document.activeElement);
+  refill(panel, entries);
+  // Picking a device replaces every entry, and a keyboard's user would have to start again at the top of the page.
+  const first = panel.querySelector("button");
+  if (hadFocus && first && !panel.contains(document.activeElement)) first.focus({ preventScroll: true });
 }

@@ -36,17 +36,19 @@ export function showGateways(plant, moment) {
     .filter(({ unlisted }, i) => plant.devices[i].role === "gateway" && !unlisted)
     .map(({ state }) => state);
   const faulty = states.filter((state) => gatewayTone(state) !== "ink" && state !== "needs_renewal").length;
-  setText("gateways", `${states.length - faulty} of ${states.length}`);
+  setText("gateways", states.includes("unknown") ? "not known" : `${states.length - faulty} of ${states.length}`);
   find("gateways", HTMLElement).className = faulty ? "broken" : "";
   // A record from before gateways had states says nothing of them.
   find("gateway-figure", HTMLElement).hidden = !plant.has_gateway_states;
 }
 
 /** @param {Plant} plant @param {Alarm} alarm */
-function labelOf(plant, alarm) {
+export function labelOf(plant, alarm) {
   const title = alarm.title.charAt(0).toUpperCase() + alarm.title.slice(1) || "Marked";
   if (alarm.blame === null) return title;
   const { name, role } = plant.devices[alarm.blame];
+  if (alarm.title === "on trial") return `On trial after trouble at ${name}`;
+  if (alarm.title === "busy relay" && role === "gateway") return `Busy gateway: ${name}`;
   // A repeater is never heard, so nothing shows that it is the one that has stopped.
   return role === "repeater" && alarm.title === "device silent" ? `Devices silent behind ${name}` : `${title}: ${name}`;
 }

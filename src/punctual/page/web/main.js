@@ -24,7 +24,7 @@ const LAST_STEP = 1e11;
 /** @param {string} path */
 async function fetchJson(path) {
   const patience = new AbortController();
-  setTimeout(() => patience.abort(), 5000);
+  setTimeout(() => patience.abort("no answer in 5 s"), 5000);
   const response = await fetch(path, { signal: patience.signal });
   if (!response.ok) throw new Error(`${path}: ${response.status}`);
   return response.json();
@@ -113,6 +113,8 @@ class Page {
      * @type {number | null}
      */
     this.step = null;
+    /** Whether a link led to the present because its own moment is no longer kept. */
+    this.linkOutlived = false;
     this.flow = -1;
     /** The flow that the address names, if the plant has no such flow. */
     this.unlisted = "";
@@ -165,7 +167,8 @@ class Page {
     const t = address.get("t") || "";
     const seconds = plant.started_ms === null ? parseFloat(t) : (Date.parse(t) - Math.floor(plant.started_ms)) / 1000;
     this.step = Number.isFinite(seconds) ? Math.ceil(seconds / plant.step_s) - 1 : worstStep(plant, this.moment);
-    if (address.has("now") && (reloaded || Number(this.step) < this.moment.timeline.first)) this.step = null;
+    this.linkOutlived = address.has("now") && !reloaded && Number(this.step) < this.moment.timeline.first;
+    if (this.linkOutlived || (address.has("now") && reloaded)) this.step = null;
     this.findFlow(address.get("flow") || "");
     this.reveal = this.flow >= 0;
     if (this.reveal && !reloaded) find("table-panel", HTMLElement).scrollIntoView({ block: "start" });
@@ -262,6 +265,7 @@ class Page {
   /** @param {number | null} step */
   goTo(step) {
     this.step = step;
+    this.linkOutlived = false;
     this.remember();
   }
 
@@ -355,7 +359,8 @@ class Page {
   clockText() {
     const { plant, moment, step } = this;
     const [start, end] = [moment.step, moment.step + 1].map((each) => timeText(plant, each * plant.step_s));
-    if (step === null) return `Now, ${end}`;
+    if (moment.unwatched) return `At ${end}, punctual view was held up, so these are earlier states`;
+    if (step === null) return `Now, ${end}${this.linkOutlived ? ". The link's moment is no longer kept" : ""}`;
     const gone = step < moment.timeline.first && !plant.summary ? ", the oldest moment that is still kept" : "";
     return (plant.step_s > 1 ? `The worst from ${start} to ${end}` : `At ${end}`) + gone;
   }
@@ -372,7 +377,9 @@ class Page {
     showAlarms(plant, moment, key, toggle);
     showEvents(plant, moment, (seconds) => this.showEvent(seconds));
     showLoads(plant, moment, key, (device) => this.pickDevice(device));
-    setText("flow-count", this.shown.length.toLocaleString() + (filter ? `, ${filter.label}` : ""));
+    const unlisted = this.shown.filter((i) => moment.flows[i].unlisted).length;
+    const count = (this.shown.length - unlisted).toLocaleString() + (unlisted ? ` and ${unlisted} not listed` : "");
+    setText("flow-count", count + (filter ? `, ${filter.label}` : ""));
     setText("clock", this.clockText());
     find("clear", HTMLElement).hidden = !filter && !search.value;
     for (const id of ["follow", "past"]) find(id, HTMLElement).hidden = this.step === null || plant.summary !== null;

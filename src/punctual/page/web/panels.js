@@ -37,6 +37,13 @@ export function showEvents(plant, { timeline }, onPick) {
       ending: outage.taken_out ? `${outage.taken_out} taken out of it` : "back",
       ...outage,
     })),
+    ...timeline.unwatched.map((span) => ({
+      title: "Not known: punctual view was held up",
+      tone: "pending",
+      ending: "back",
+      or_earlier: false,
+      ...span,
+    })),
   ].sort((a, b) => b.since_s - a.since_s);
   const entries = events.slice(0, MOST_EVENTS).map((event) => {
     const { title, tone, ending, since_s, or_earlier, until_s } = event;

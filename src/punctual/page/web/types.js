@@ -24,14 +24,14 @@
  *            closed: boolean}} Spell
  * @typedef {{loop: string, since_s: number, or_earlier: boolean, until_s: number | null, taken_out: string}} LoopOutage
  * @typedef {{first: number, on_time: number[], missed: number[], marked: number[], spells: Spell[],
- *            loops: LoopOutage[]}} Timeline
+ *            loops: LoopOutage[], unwatched: {since_s: number, until_s: number}[]}} Timeline
  * A device has a state and a reason only if it is a gateway, and not simply working. Up to `untraced` messages
  * a second may pass it besides its load, by ways that no flow states.
  * @typedef {{via: number | null, load: number, untraced: number, state?: string, reason?: string,
  *            unlisted?: boolean}} DeviceNow
  * `unrouted` counts the devices that have not stated a first hop yet.
  * @typedef {{version: number, started_ms: number | null, step: number, flows: FlowNow[], devices: DeviceNow[],
- *            alarms: Alarm[], timeline: Timeline, moves: number, unrouted: number}} Moment
+ *            alarms: Alarm[], timeline: Timeline, moves: number, unrouted: number, unwatched: boolean}} Moment
  *
  * @typedef {{state: string, missed: number, mean_ms: number | null, longest_ms: number | null,
  *            bound_ms: number | null, deadline_ms: number, budget: number, budget_left: number | null}} FlowStep
