@@ -162,6 +162,16 @@ TEST_F(UserMap, FollowsValuesByNameAndIsNotGoodOnceOneIsGone) {
     EXPECT_THAT(lost_lines, ElementsAre(2));
 }
 
+TEST_F(UserMap, APercentageIsRefusedSinceItHasTwoReadings) {
+    EXPECT_THAT(
+        mistakes_in(
+            "flow,address,type,substitute,raw_low,raw_high,eu_low,eu_high\nCV,40001,uint16,0,0,27648,0%,100%\n"),
+        testing::HasSubstr("eu_high is \"100%\", which could be 1 or 100"));
+    for (const std::string column : {"scale", "offset", "substitute"})
+        EXPECT_THAT(mistakes_in("flow,address,type," + column + "\nCV,40001,float,50%\n"),
+                    testing::HasSubstr("could be 0.5 or 50"));
+}
+
 struct BlockWrite : UserMap {
     BlockWrite() {
         serve(

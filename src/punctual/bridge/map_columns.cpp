@@ -95,6 +95,13 @@ ValueType read_type(const Sheet::Row& row, const Point& point) {
     return types.front();
 }
 
+void refuse_percentages(const Sheet::Row& row) {
+    for (const auto* column : {"scale", "offset", "raw_low", "raw_high", "eu_low", "eu_high", "substitute"}) {
+        if (row.text(column).ends_with('%'))
+            row.refuse_percentage(column, row.text(column), row.number(column).value_or(0));
+    }
+}
+
 void read_scaling(const Sheet::Row& row, Encoding& encoding) {
     encoding.scale = row.number("scale").value_or(1);
     encoding.offset = row.number("offset").value_or(0);
@@ -172,6 +179,7 @@ Point read_point(const Sheet::Row& row, bool low_word_first) {
     point.encoding.type = read_type(row, point);
     point.encoding.low_word_first = row.choice("word_order", order_names).value_or(low_word_first ? 1 : 0) == 1;
     read_scaling(row, point.encoding);
+    refuse_percentages(row);
     point.keeps_last = folded(row.text("substitute")) == "last";
     if (!point.keeps_last) point.substitute = read_substitute(row, point.encoding.type);
     check_unused_columns(row, point);

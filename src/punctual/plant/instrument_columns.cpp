@@ -98,13 +98,6 @@ Duration read_watchdog(const Sheet::Row& row, const FlowSpec& flow) {
     return from_ms(ms.value_or(0));
 }
 
-/// To a spreadsheet 100% is 1, which would all but shut a valve that is meant to be open.
-void refuse_percentage(const Sheet::Row& row, std::string_view column, std::string_view word, double value) {
-    if (!word.ends_with('%') || value == 0) return;
-    row.place().blame(fmt::format("{} is {}, which could be {} or {:g}; write it as one of these", column, shown(word),
-                                  value, 100 * value));
-}
-
 std::vector<double> read_fail_safe(const Sheet::Row& row, const PayloadFormat& format) {
     constexpr std::string_view column = "fail_safe_value";
     const std::string cell(row.text(column));
@@ -117,7 +110,7 @@ std::vector<double> read_fail_safe(const Sheet::Row& row, const PayloadFormat& f
         const bool is_word = format.variables()[place].type == ValueType::boolean && boolean_word(word);
         const std::optional<double> value = is_word ? boolean_word(word) : row.number_in(column, word);
         if (!value) return {};
-        if (format.range().max > 1) refuse_percentage(row, column, word, *value);
+        if (format.range().max > 1) row.refuse_percentage(column, word, *value);
         numbers.push_back(*value);
     }
     try {
@@ -131,7 +124,7 @@ std::vector<double> read_fail_safe(const Sheet::Row& row, const PayloadFormat& f
 /// `min` and `max` are kept as floats, which would move a limit that has more digits.
 void check_limits(const Sheet::Row& row, ValueType type, const ValueRange& range) {
     for (const auto& [column, kept] : {std::pair("min", range.min), std::pair("max", range.max)}) {
-        refuse_percentage(row, column, row.text(column), shortest_decimal(ValueType::float32, kept));
+        row.refuse_percentage(column, row.text(column), shortest_decimal(ValueType::float32, kept));
         if (type == ValueType::float32) continue;
         const double limit = type == ValueType::float64 ? shortest_decimal(ValueType::float32, kept) : kept;
         if (const auto given = row.number(column); given && *given != limit)

@@ -266,6 +266,12 @@ std::optional<double> Sheet::Row::number(std::string_view column) const {
     return cell.empty() ? std::nullopt : number_in(column, cell);
 }
 
+void Sheet::Row::refuse_percentage(std::string_view column, std::string_view word, double value) const {
+    if (!word.ends_with('%') || value == 0) return;
+    place().blame(fmt::format("{} is {}, which could be {} or {:g}; write it as one of these", column, shown(word),
+                              value, 100 * value));
+}
+
 std::optional<double> Sheet::Row::number_in(std::string_view column, std::string_view cell) const {
     const auto with_point = parse_sheet_number(cell, '.');
     const auto with_comma = parse_sheet_number(cell, ',');

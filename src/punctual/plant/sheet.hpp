@@ -48,6 +48,8 @@ public:
         [[nodiscard]] std::optional<double> number(std::string_view column, limits::Range range) const;
         /// For one of several numbers in the column's cell.
         [[nodiscard]] std::optional<double> number_in(std::string_view column, std::string_view cell) const;
+        /// To a spreadsheet 100% is 1, which would all but shut a valve that is meant to be open.
+        void refuse_percentage(std::string_view column, std::string_view word, double value) const;
         [[nodiscard]] std::optional<double> whole(std::string_view column, limits::Range range) const;
         [[nodiscard]] std::optional<std::size_t> choice(std::string_view column,
                                                         std::span<const std::string_view> choices) const;
