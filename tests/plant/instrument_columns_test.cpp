@@ -95,6 +95,16 @@ TEST_F(InstrumentColumns, KeepToTheirFlowWhenItIsNumberedSavedAndChanged) {
                 ElementsAre(StartsWith("flows.csv: flow \"XV\" has run with the values \"float[%]\" in 5 bytes")));
 }
 
+TEST_F(InstrumentColumns, AResizedValveNeedsItsFileOnlyIfItsRowDoesNotSayWhatItHolds) {
+    for (const std::string units : {"", "%"}) {
+        valve("units,payload_bytes", units + ",8");
+        const Numbering first = renumber(load_plant(folder).directory, {});
+        valve("units,payload_bytes", units + ",5");
+        const Numbering second = renumber(load_plant(folder).directory, first);
+        EXPECT_EQ(differences(first.directory, second.directory).at(0).changes_meaning, units.empty());
+    }
+}
+
 TEST_F(InstrumentColumns, AMisspeltHeadingIsAMistakeThoughItIsTheFirstOfThem) {
     const std::vector<std::array<std::string, 3>> cases{{"failsafe_value", "100", "fail_safe_value"},
                                                         {"FailSafeValue", "100", "fail_safe_value"},

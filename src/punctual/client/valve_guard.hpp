@@ -14,7 +14,8 @@ public:
         : formats_(formats), application_(application) {}
 
     [[nodiscard]] bool accepts(FlowId flow, const Payload& payload) override {
-        return formats_.at(flow).refusal(payload).empty() && application_.accepts(flow, labelled(flow, payload));
+        const Payload command = labelled(flow, payload);
+        return formats_.at(flow).refusal(command).empty() && application_.accepts(flow, command);
     }
     [[nodiscard]] Duration watchdog_time(const FlowSpec& flow) override { return formats_.at(flow.id).watchdog(); }
     [[nodiscard]] std::optional<Payload> fail_safe_value(FlowId flow) override { return formats_.at(flow).fail_safe(); }
@@ -28,8 +29,14 @@ public:
     void on_state(Instant now, FlowId flow, FlowState state) override { application_.on_state(now, flow, state); }
 
 private:
+    /// The seal has shown that the command has the values of the device's file, so its size tells only how many zeros
+    /// follow them. But a row that names no values may stand for any bytes, and those are left as they came.
     [[nodiscard]] Payload labelled(FlowId flow, const Payload& command) const {
-        return {command, formats_.at(flow).label()};
+        const PayloadFormat& format = formats_.at(flow);
+        Payload own{command, format.label()};
+        if (own.label.meaning != Meaning::bare_float && own.size() >= bytes_of(format.variables()))
+            own.resize(format.flow().payload_bytes);
+        return own;
     }
 
     const std::map<FlowId, PayloadFormat>& formats_;

@@ -95,11 +95,16 @@ std::vector<Difference> differences(const Directory& before, const Directory& af
     compare(flow_rows(before, devices_before), flow_rows(after, devices_after), false, found);
     const FlowLabels old_labels(before);
     const FlowLabels labels(after);
+    std::map<FlowId, std::size_t> old_sizes;
+    for (const FlowEntry& flow : before.flows) old_sizes[flow.spec.id] = flow.spec.payload_bytes;
     std::set<std::string> changed;
     for (const auto& [name, loop, spec] : after.flows) {
         const Fillings fillings(revisions_of(after.instruments, spec.id));
-        if (fillings.original(labels.of(spec.id).meaning) != fillings.original(old_labels.of(spec.id).meaning))
-            changed.insert(name);
+        const Meaning meaning = fillings.original(labels.of(spec.id).meaning);
+        // A valve whose file names no values has only the size to go by.
+        const bool is_resized = spec.direction == Direction::down && meaning == Meaning::bare_float &&
+                                spec.payload_bytes != old_sizes[spec.id];
+        if (is_resized || meaning != fillings.original(old_labels.of(spec.id).meaning)) changed.insert(name);
     }
     for (Difference& each : found)
         each.changes_meaning = each.kind == Difference::Kind::changed && !each.is_device && changed.contains(each.name);
