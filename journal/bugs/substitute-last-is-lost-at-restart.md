@@ -1,9 +1,9 @@
-# After a restart in a fault, a register with `last` has no value
+# After a restart in a fault, a register with `last` had no value
 
 **Found by** a tester of the fix to `last`, a model.
 
 **Showed:** it held -32768, though history had sound rows.
-**Cause:** a start restores only the newest row. Before `last` passed over faults, it showed the faulty value, which was worse.
-**Fix:** none yet. The search should go on to the newest sound row.
-**Cost:** None.
-**Test:** `Start.KnownIssueRestoresNoSoundValueFromBeforeAFault`.
+**Cause:** a start restored only the newest row, and did not search at all once a live reading had come, faulty or not.
+**Fix:** a search goes on until the flow has a sound value, or an hour has been searched.
+**Cost:** a start reads up to an hour of each faulty flow's rows, within the searches' share of the gateways' time.
+**Test:** `Start.RestoresTheLastSoundValue*`, `Start.FindsItBehindALongFault*`.

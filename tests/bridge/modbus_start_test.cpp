@@ -3,7 +3,6 @@
 
 #include "modbus_plant.hpp"
 #include "punctual/bridge/last_values.hpp"
-#include "support/known_issue.hpp"
 
 namespace punctual::bridge {
 namespace {
@@ -126,13 +125,23 @@ TEST_F(Start, ShowsAValvesLastCommandAsStaleAndDoesNotSendItAgain) {
     EXPECT_THAT(sample(control_valve), FieldsAre(ElementsAre(50), Quality::stale, 610ms));
 }
 
-TEST_F(Start, KnownIssueRestoresNoSoundValueFromBeforeAFault) {
+TEST_F(Start, RestoresTheLastSoundValueFromBeforeAFault) {
     plant.store(pressure, {1}, 1s);
     plant.store(pressure, {NAN}, 500ms);
     start();
     hear_meter();
-    ASSERT_EQ(sample().quality, Quality::fault);
-    expect_known_issue(image.last_sound(pressure), {.right = ElementsAre(1), .at_worst = testing::IsEmpty()});
+    EXPECT_EQ(sample().quality, Quality::fault);
+    EXPECT_THAT(image.last_sound(pressure), ElementsAre(1));
+}
+
+TEST_F(Start, FindsItBehindALongFaultThatGoesOn) {
+    plant.store(pressure, {1}, 11min);
+    plant.store(pressure, {2}, 10min);
+    for (int i = 2500; i > 0; --i) plant.store(pressure, {NAN}, i * 100ms);
+    plant.deliver(pressure, {NAN});
+    start();
+    EXPECT_EQ(sample().quality, Quality::fault);
+    EXPECT_THAT(image.last_sound(pressure), ElementsAre(2));
 }
 
 }  // namespace

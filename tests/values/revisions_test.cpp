@@ -4,7 +4,6 @@
 
 #include "punctual/core/fillings.hpp"
 #include "punctual/core/lineage.hpp"
-#include "support/known_issue.hpp"
 
 namespace punctual {
 namespace {
@@ -118,10 +117,12 @@ TEST_F(Revisions, AProgramMayKeepItsFormatWhileBlanksAreFilledInOneByOne) {
     EXPECT_TRUE(sent().outdated);
 }
 
-TEST_F(Revisions, KnownIssueALastValueFromBeforeItsUnitsWereFilledInIsAFault) {
+TEST_F(Revisions, ALastValueOutlastsTheFillingInOfItsUnitsButNoChangeOfThem) {
     const Payload last = present().pack({5});
     change(10, 5, {{.units = "bar"}});
-    expect_known_issue(present().unpack(last).numbers, {.right = ElementsAre(5), .at_worst = IsEmpty()});
+    EXPECT_THAT(present().unpack(last).numbers, ElementsAre(5));
+    change(20, 5, {{.units = "kPa"}});
+    EXPECT_THAT(present().unpack(last).numbers, IsEmpty());
 }
 
 TEST(Meanings, StayWhatStoredRowsHold) {

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "punctual/values/revisions.hpp"
-
 namespace punctual::bridge {
 namespace {
 
@@ -45,7 +43,7 @@ void LastValues::poll() {
     while (running_ < most_running && !waiting_.empty() && waiting_.begin()->first <= port_.now() &&
            paid_until_ < port_.now() + most_credit) {
         const Search search = std::move(waiting_.extract(waiting_.begin()).mapped());
-        if (image_.lacks_value(search.flow.id)) ask(search);
+        if (image_.format(search.flow.id) != nullptr && image_.last_sound(search.flow.id).empty()) ask(search);
     }
 }
 
@@ -69,11 +67,17 @@ void LastValues::on_answer(Search search, const History& answer) {
     const bool whole = answer.incomplete.empty() && !answer.more;
     Instant due = port_.now();
     if (!answer.rows.empty()) search.newest = answer.rows.back();
+    const PastFormats past(port_.directory(), search.flow.id);
+    for (const HistoryRow& row : answer.rows) {
+        if (has_present_meaning(past, row) && image_.is_sound(row.flow, row.payload)) search.sound = row.payload;
+    }
+    if (whole) {
+        if (search.newest) restore(*std::exchange(search.newest, std::nullopt));
+        if (search.sound) image_.restore_sound(search.flow.id, *search.sound);
+        if (search.sound || search.span >= longest) return;
+    }
     if (!search.newest && search.span < longest) {
         search.span = std::min(16 * search.span, longest);
-    } else if (whole) {
-        if (search.newest) restore(*search.newest);
-        return;
     } else if (answer.rows.empty()) {
         // A gateway that is away may have a later value, which the client may have been shown before the start.
         due += std::exchange(search.pause, 2 * search.pause);
@@ -81,11 +85,15 @@ void LastValues::on_answer(Search search, const History& answer) {
     waiting_.emplace(due, std::move(search));
 }
 
-void LastValues::restore(const HistoryRow& row) {
-    // A register has no room to say that its value is in the units that the flow had before.
+// A register has no room to say that its value is in the units that the flow had before.
+bool LastValues::has_present_meaning(const PastFormats& past, const HistoryRow& row) const {
     const PayloadFormat* present = image_.format(row.flow);
-    const StoredValues stored = PastFormats(port_.directory(), row.flow).unpack(row.payload);
-    if (present == nullptr || !stored.is_certain || stored.format.label().meaning != present->label().meaning) return;
+    const StoredValues stored = past.unpack(row.payload);
+    return present != nullptr && stored.is_certain && present->reads(stored.format.label().meaning);
+}
+
+void LastValues::restore(const HistoryRow& row) {
+    if (!has_present_meaning(PastFormats(port_.directory(), row.flow), row)) return;
     if (!date_) {
         undated_.push_back(row);
         return image_.restore(row, std::nullopt);

@@ -1,10 +1,12 @@
 #pragma once
 
 #include "punctual/bridge/process_image.hpp"
+#include "punctual/values/revisions.hpp"
 
 namespace punctual::bridge {
 
-/// After a start, looks up in history the last value of each flow that has none yet. It does no I/O.
+/// After a start, looks up in history the last value of each flow that has none yet, and if that is a fault, the last
+/// sound one. It does no I/O.
 ///
 /// History has the gateways' time of day, and this machine's may differ. So ages come from one live reading, whose
 /// time is known on both clocks once its own row has been looked up. See journal/modbus-maps.md.
@@ -26,6 +28,7 @@ private:
         FlowSpec flow;
         Duration span{};                   ///< How far it looks back from the start.
         std::optional<HistoryRow> newest;  ///< So far. The search goes on from there.
+        std::optional<Payload> sound;      ///< The newest so far that is no fault.
         Duration pause = 1s;               ///< Before the next try, if history is incomplete. It doubles.
     };
 
@@ -33,6 +36,7 @@ private:
     void search_all();
     void ask(const Search& search);
     void on_answer(Search search, const History& answer);
+    [[nodiscard]] bool has_present_meaning(const PastFormats& past, const HistoryRow& row) const;
     void restore(const HistoryRow& row);
 
     ControlPort& port_;

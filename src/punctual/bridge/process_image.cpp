@@ -86,6 +86,10 @@ void ProcessImage::restore(const HistoryRow& row, std::optional<Instant> sent_af
     tag->restored = Restored{row.serial, port_.now()};
 }
 
+void ProcessImage::restore_sound(FlowId flow, const Payload& payload) {
+    if (Tag* tag = find(flow); tag != nullptr && tag->last_sound.empty()) tag->last_sound = payload;
+}
+
 const PayloadFormat* ProcessImage::format(FlowId flow) const {
     if (number(flow) >= tags_.size()) return nullptr;
     const std::optional<PayloadFormat>& listed = tags_[number(flow)].format;
@@ -94,8 +98,8 @@ const PayloadFormat* ProcessImage::format(FlowId flow) const {
 
 ProcessImage::Tag* ProcessImage::find(FlowId flow) { return format(flow) != nullptr ? &tags_[number(flow)] : nullptr; }
 
-bool ProcessImage::lacks_value(FlowId flow) const {
-    return format(flow) != nullptr && tags_[number(flow)].payload.empty();
+bool ProcessImage::is_sound(FlowId flow, const Payload& payload) const {
+    return values_in(*format(flow), payload).fault.empty();
 }
 
 std::vector<double> ProcessImage::last_sound(FlowId flow) const {
@@ -103,7 +107,7 @@ std::vector<double> ProcessImage::last_sound(FlowId flow) const {
 }
 
 Sample ProcessImage::sample(FlowId flow, Instant now) const {
-    if (format(flow) == nullptr || lacks_value(flow)) return {};
+    if (format(flow) == nullptr || tags_[number(flow)].payload.empty()) return {};
     const Tag& tag = tags_[number(flow)];
     const FlowSpec& spec = format(flow)->flow();
     Values values = values_in(*format(flow), tag.payload);

@@ -30,9 +30,12 @@ public:
     [[nodiscard]] Sample sample(FlowId flow, Instant now) const;
     /// The numbers of a listed flow's last message that was no fault. Empty if there is none.
     [[nodiscard]] std::vector<double> last_sound(FlowId flow) const;
-    [[nodiscard]] bool lacks_value(FlowId flow) const;
+    /// Whether the payload would be no fault in a listed flow.
+    [[nodiscard]] bool is_sound(FlowId flow, const Payload& payload) const;
     /// Takes a reading or receipt from history, unless the flow has had a live one. Without `sent_after`, it is stale.
     void restore(const HistoryRow& row, std::optional<Instant> sent_after);
+    /// Takes history's last payload that is no fault, unless the flow has one.
+    void restore_sound(FlowId flow, const Payload& payload);
 
     enum class Dispatch : std::uint8_t { sent, refused, awaits_charge };
     /// Sends all of a write's commands, or none. Their deadlines count from its reception. A vacant valve is bid for

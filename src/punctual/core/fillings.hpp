@@ -13,6 +13,7 @@ bool fills_in(std::span<const Variable> fuller, std::span<const Variable> sparse
 /// after `float`, `float[bar]` and `float` again, `float[kPa]` is a change, since a device may still have bar.
 class Fillings {
 public:
+    Fillings() = default;
     /// The oldest first.
     explicit Fillings(std::span<const FormatRevision> revisions);
 
@@ -20,6 +21,8 @@ public:
     /// valve opens them with its file from before the filling or after.
     [[nodiscard]] Meaning original(Meaning meaning) const;
     [[nodiscard]] bool empty() const { return originals_.empty(); }
+
+    bool operator==(const Fillings&) const = default;
 
 private:
     std::map<Meaning, Meaning> originals_;

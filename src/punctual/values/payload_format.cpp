@@ -47,7 +47,11 @@ std::string value_text(ValueType type, double value) {
 
 PayloadFormat::PayloadFormat(const FlowSpec& flow, Instrument instrument, ValueRange range,
                              std::span<const FormatRevision> revisions)
-    : flow_(flow), instrument_(std::move(instrument)), range_(range), label_{meaning_of(variables())} {
+    : flow_(flow),
+      instrument_(std::move(instrument)),
+      range_(range),
+      label_{meaning_of(variables())},
+      fillings_(revisions) {
     if (range != ValueRange{}) label_.limits = range;
     for (const FormatRevision& revision : revisions)
         readable_sizes_[revision.payload_bytes] = same_layout(revision.variables, variables());
@@ -120,7 +124,7 @@ Values PayloadFormat::unpack(const Payload& payload) const {
     const Label& label = payload.label;
     constexpr const char* another_row = "it was packed for another row of flows.csv: give the device its new file";
     if (!readable || payload.size() < bytes_of(variables()) ||
-        (label.meaning != Meaning::unstated && label.meaning != label_.meaning))
+        (label.meaning != Meaning::unstated && !reads(label.meaning)))
         return {.fault = another_row};
     Values values;
     std::size_t offset = 0;

@@ -4,6 +4,7 @@
 
 #include "punctual/core/bytes.hpp"
 #include "punctual/core/directory.hpp"
+#include "punctual/core/fillings.hpp"
 #include "punctual/values/variables.hpp"
 
 namespace punctual {
@@ -32,6 +33,10 @@ public:
     [[nodiscard]] const ValueRange& range() const { return range_; }
     /// What `pack` puts on a payload.
     [[nodiscard]] const Label& label() const { return label_; }
+    /// Whether payloads of that meaning hold this format's values. They do if only blank units were filled in since.
+    [[nodiscard]] bool reads(Meaning meaning) const {
+        return fillings_.original(meaning) == fillings_.original(label_.meaning);
+    }
     /// A variable's place among `Values::numbers`, whatever its letter case. Throws std::invalid_argument.
     [[nodiscard]] std::size_t place_of(std::string_view name) const;
     [[nodiscard]] Duration watchdog() const;
@@ -62,6 +67,7 @@ private:
     Instrument instrument_;
     ValueRange range_;
     Label label_{Meaning::bare_float};
+    Fillings fillings_;
     std::map<std::size_t, bool> readable_sizes_;  ///< For each size that the flow has had.
 };
 
