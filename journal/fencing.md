@@ -23,3 +23,33 @@ Three details matter.
   outage, would take 41 of 100 misses from a quiet 1 Hz flow at each restart of the controller, and two restarts would
   refuse it for half an hour. So the checkpoint carries the charge at the flow's current pace, and is written again when
   the pace changes.
+
+## The valve alone puts controllers in order
+
+**The problem.** A term ordered only the takeovers that knew of each other. Across a split, random bits or the number of restarts decided, and the controller patched that with rules that needed news in time. Testers found three holes in them.
+
+**The rule.** A term is a round and a rank. A takeover enters the round after the one that the valve is known to have *reached*, and outbids untried takeovers only by its rank. A valve obeys one term in each round.
+If it obeys A after B, B's round is below A's, and the valve had reached it before A took over. So A is the later, whatever news was lost.
+
+- A controller that the valve has obeyed knows that no other term of its round will be. It does not give way to one, and moves to the next round, since gateways keep the checkpoint of the highest term.
+- A new controller must know the valve's round, so gateways answer `Hello` with what they last heard of each valve. To wait for a heartbeat would cost each start up to 0.8 s.
+- A controller of 0.3.0 takes a valve again only when that shows a serial above its own. So a valve whose watchdog has fired moves beyond a term that it refuses.
+
+**After a restart** a valve can't tell a restored flash from a sound one. A takeover needs only one gateway, so only a controller that hears all of them can vouch that there has been none. Any other has to take the valve again.
+Its commands are marked, and a valve refuses a marked term that it has not obeyed since it started. A takeover's first commands are unmarked while the valve has been heard without a break since then.
+A controller that hears of the restart takes the valve again at once, so that a lone command is not lost days later.
+
+| option, none of them built | why not |
+|---|---|
+| The takeover's age in each command | More bits on the air, and a coarse age refuses the first command of an idle controller |
+| A random number from the valve in each seal | Exact with a lost flash too, but every start of every valve would cost a takeover |
+| No commands to a silent valve while a gateway is unheard | That is the state after every gateway's death |
+
+**What failed.** At first a charge ended at the first word of a valve after a blackout, before the last gateway had answered. A standby then got the valve. The controller now listens for 1.3 s first.
+
+**What it rests on.**
+
+- About 24 takeovers in a row that never reach the valve use up a round's ranks. The next is a round ahead, and is stopped only by hearing the valve.
+- Two takeovers that outbid the same untried term on two sides of a split draw the same rank once in 4,096 times, and otherwise once in 32,768.
+- A valve can't obey a rival, restart and rejoin within 2 s.
+- To close a valve and open it again continues a term, and is no later takeover. A new round each time would use them up in weeks.

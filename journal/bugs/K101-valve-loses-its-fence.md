@@ -6,11 +6,10 @@ Known as a stated limit. It was shown in a test of the valve, not on real proces
 
 **Cause.** Only the flash held the fence.
 
-**Fix.** A controller that the valve has obeyed marks its commands, unless a majority of the gateways has given it their checkpoints and has answered within 1.3 s. A valve refuses a marked command of a term above its fence.
-A takeover by bid goes through a majority, so a controller that hears one knows of it. At first the rule held after every start, which [stopped sound valves](restarted-valve-deaf-with-half-the-gateways.md). That file says what the narrower rule leaves.
+**Fix.** After a start, a valve [goes on only with a controller that hears every gateway](../fencing.md#the-valve-alone-puts-controllers-in-order). Any other takes it again.
 
-**Left.** `take_over` needs no majority. If it is used behind a partition and the valve then loses its flash, the controller on the majority's side is obeyed again.
+**Tried first.** A majority was enough, which missed a takeover on the minority's side. A refused controller did not take the valve again, which [stopped sound valves](restarted-valve-deaf-with-half-the-gateways.md).
 
-**Cost.** On the minority's side of a partition, a valve that has lost its flash needs a new takeover. The mark is only in the seal, so a valve tries both, which doubles a forger's odds.
+**Cost.** While a gateway is not heard, a valve's restart costs a takeover. The mark is only in the seal, so a valve tries both, which doubles a forger's odds.
 
-**Test.** `LostFence.AValveWithAnEmptyOrOldFlashObeysAForgottenControllerOnlyIfThatHearsMostGateways`.
+**Tests.** `LostFence.AValveWithAnEmptyOrOldFlash*` and `Vouching.*`.

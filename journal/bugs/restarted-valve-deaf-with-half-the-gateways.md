@@ -3,8 +3,8 @@
 - **Found by** a tester of valves, a model. It was never released.
 - **How it showed.** The valve restarted with its `.boot` file intact, and for 40 s obeyed neither a Modbus server nor `send`.
 - **Cause.** The guard against a lost fence asked, after every start, for a command from a controller that hears a majority.
-- **Fix.** A controller without a majority marks its commands only if the valve has confirmed one of the same term. The valve wrote that term to its flash first, so a marked command above its fence proves that the flash has gone back. Only such a command is refused.
+- **Fix.** A new takeover needs no voucher. A valve that refuses a term says so, and its controller takes it again.
+- **Tried first.** To refuse only a term above the valve's fence. A flash that was restored to a replaced controller's own term then looked intact, and let that one in.
 - **Not taken.** To refuse whenever the fence is empty would stop a valve that has never been commanded. To refuse for some seconds would lose commands after every start, and only delay the replaced controller.
-- **Left open.** A flash that is restored to the replaced controller's own term looks intact. The valve obeys that controller from behind a partition, until it hears the later one. The same goes for an empty flash and a replaced controller that never had a receipt.
-- **Cost.** With a lost flash and no majority, the running controller is refused until there is a majority or a new takeover.
-- **Tests.** `LostFence.AValveThatRestartsWithItsFlashNeedsNoMajority` and `Vouching.ANewControllerNeedsNoMajority`. `LostFence.KnownIssueAFlashRestored*` shows what is left.
+- **Cost.** The commands of one round trip.
+- **Tests.** `LostFence.AValveThatRestartsEndsTheTerm*` and `Vouching.*`.

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "punctual/core/term.hpp"
+
 namespace punctual::controller_test {
 namespace {
 
@@ -181,6 +183,7 @@ void Bench::on_message(Seat& from, LinkId link, const wire::ToGateway& message) 
     };
     if (const auto* hello = std::get_if<wire::Hello>(&message)) {
         gateway.marks = hello->marks;
+        if (heard_only_by.value_or(link) == link) post(from, link, wire::Fences{{{valve, next_serial[valve]}}});
         wire::Checkpoints kept;
         for (const auto& entry : checkpoints) kept.checkpoints.push_back(entry.second);
         post(from, link, kept);
@@ -218,7 +221,7 @@ void Bench::on_message(Seat& from, LinkId link, const wire::ToGateway& message) 
 void Bench::on_command(FakeGateway& gateway, const wire::Command& command) {
     gateway.commands.push_back(command);
     const std::optional<Duration> delay = receipt_delay();
-    if (!valve_alive || gateway.loses_commands || !delay || command.serial < next_serial[valve]) return;
+    if (!valve_alive || gateway.loses_commands || !delay || !may_follow(next_serial[valve], command.serial)) return;
     next_serial[valve] = command.serial + 1;
     after(*delay, [this, receipt = Arrival{valve, command.serial, command.payload, now + command_delay,
                                            receipt_uncertainty}] { tell(wire::Evidence{.arrivals = {receipt}}); });

@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <vector>
+
+#include "punctual/core/random.hpp"
+
 namespace punctual::control {
 namespace {
 
@@ -30,6 +34,60 @@ TEST(Charge, AControllerThatReturnsOutbidsWhoeverCameBetween) {
     const Serial between = one_command(second);
     first.on_record(Instant{}, between + 1);
     EXPECT_GT(one_command(first), between + 1'000'000);
+}
+
+TEST(Charge, EndsWithALaterControllersMoveThoughItsTermIsRoundsAhead) {
+    const auto in_round = [](Serial round) { return first_serial_of(round << rank_bits) + 1; };
+    Charge charge(1);
+    charge.on_valve(Instant{}, in_round(1));
+    charge.on_record(Instant{}, in_round(4));
+    charge.take();
+    charge.on_valve(Instant{10s}, in_round(2));
+    EXPECT_FALSE(charge.held());
+}
+
+TEST(Charge, GoesOnIfOnlyTheControllerThatItOutbidGotToTheValveFirst) {
+    Charge first(7);
+    Charge second(9);
+    const Serial reached = one_command(first) + 1;
+    second.on_record(Instant{}, reached);
+    second.take();
+    second.on_valve(Instant{}, reached);
+    ASSERT_TRUE(second.held());
+    EXPECT_TRUE(may_follow(reached, second.use_serial()));
+}
+
+/// Controllers restart, take over and command at random, and any news may or may not reach any of them.
+TEST(Charge, NoValveObeysAnEarlierTakeoverAfterALaterOneWhateverNewsIsLost) {
+    struct Controller {
+        Charge charge;
+        int took_over = 0;
+    };
+    Random random(1);
+    std::vector<Controller> all(3, {Charge(0)});
+    for (Controller& each : all) each.charge = Charge(random.bits());
+    Serial valve = 0;
+    int obeyed = 0;
+    int changes = 0;
+    for (int step = 1; step < 20'000; ++step) {
+        auto& [charge, took_over] = all[random.below(all.size())];
+        const Charge& other = all[random.below(all.size())].charge;
+        if (random.chance(0.1)) charge = Charge(random.bits());
+        if (random.chance(0.2)) charge.on_valve(Instant{}, valve);
+        if (const auto claim = other.next_serial(); claim && &other != &charge && random.chance(0.2))
+            charge.on_claim(Instant{}, *claim, false);
+        if (!charge.held() && random.chance(0.5)) {
+            charge.take();
+            took_over = step;
+        }
+        if (!charge.held() || random.chance(0.7)) continue;
+        if (const Serial serial = charge.use_serial(); may_follow(valve, serial)) {
+            ASSERT_GE(took_over, obeyed) << "step " << step;
+            changes += std::exchange(obeyed, took_over) != took_over ? 1 : 0;
+            valve = serial + 1;
+        }
+    }
+    EXPECT_GT(changes, 500);
 }
 
 }  // namespace

@@ -2,8 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/bench.hpp"
-#include "punctual/controller/delivery/charge.hpp"
-#include "support/known_issue.hpp"
+#include "punctual/core/term.hpp"
 
 namespace punctual::controller_test {
 namespace {
@@ -80,9 +79,9 @@ struct CrossedTakeovers : SplitControllers {
         commands(later, 3s);
         ASSERT_EQ(later.results.back().outcome, CommandOutcome::confirmed);
         earlier.controller.subscribe(gains);
-        laters_term = next_serial[valve] >> term_shift;
+        laters_term = term_of(next_serial[valve]);
     }
-    bool valve_went_back() { return gains.count == 0 && next_serial[valve] >> term_shift != laters_term; }
+    bool valve_went_back() { return gains.count == 0 && term_of(next_serial[valve]) != laters_term; }
 
     Gains gains;
     Seat& first = add({valve});
@@ -105,21 +104,20 @@ TEST_F(CrossedTakeovers, TheEarlierDoesNotMoveTheValveWithoutTakingItAgain) {
     EXPECT_NE(in_charge(earlier), in_charge(later));
 }
 
-TEST_F(CrossedTakeovers, KnownIssueAValveThatCrossesAStandingSplitUnheardObeysTheEarlier) {
+TEST_F(CrossedTakeovers, NorIfTheValveCrossesTheStandingSplitUnheard) {
     gateways[1].route_cost = 10ms;
     commands(earlier, 2s);
-    expect_known_issue(valve_went_back(), {.right = testing::IsFalse(), .at_worst = testing::IsTrue()});
+    EXPECT_FALSE(valve_went_back());
 }
 
-TEST(UntriedCharge, KnownIssueOutlastsALaterControllersMoveIfRestartsHaveRaisedItsTerm) {
-    const auto in_round = [](Serial round) { return (round << 16U << term_shift) + 1; };
-    control::Charge charge(1);
-    charge.on_valve(Instant{}, in_round(1));
-    // Its earlier lives each took the valve without reaching it. Beyond the split, another controller then moves it.
-    charge.on_record(Instant{}, in_round(4));
-    charge.take();
-    charge.on_valve(Instant{10s}, in_round(2));
-    expect_known_issue(charge.held(), {.right = testing::IsFalse(), .at_worst = testing::IsTrue()});
+TEST_F(CrossedTakeovers, TheLaterLosesNoCommandAsTheSplitHeals) {
+    cut(earlier, {});
+    cut(later, {});
+    later.results.clear();
+    commands(later, 6s);
+    EXPECT_THAT(later.results, testing::Each(testing::Field(&CommandResult::outcome, CommandOutcome::confirmed)));
+    EXPECT_FALSE(in_charge(earlier));
+    EXPECT_EQ(term_of(checkpoints[valve].next_serial), term_of(next_serial[valve]));
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "ends/rig.hpp"
+#include "punctual/core/term.hpp"
 #include "punctual/mesh/frame/message_key.hpp"
 #include "support/known_issue.hpp"
 
@@ -20,7 +21,9 @@ struct BareCounter final : BootCounter {
     bool fails = false;
 };
 
-constexpr Serial of_term(Serial term, Serial count) { return term << term_shift | count; }
+constexpr Serial of_term(Serial round, Serial count, Serial rank = 0) {
+    return first_serial_of(round << rank_bits | rank) + count;
+}
 
 class LostFence : public testing::Test, protected Rig {
 protected:
@@ -49,7 +52,7 @@ protected:
 };
 
 TEST_F(LostFence, AValveWhoseBootCounterKeepsNoneOfItsOwnRefusesAReplacedControllerAfterARestart) {
-    constexpr Serial replaced = 0xf'ffff'0000;
+    constexpr Serial replaced = 0xf'fffe;
     device_counter = &bare;
     open(valve_flow);
     restart();
@@ -70,14 +73,14 @@ TEST_F(LostFence, ACountThatLeavesNoRoomForATermKeepsEveryNewControllerOut) {
     EXPECT_EQ(bare.count(), (1 << 30) + 1);
 }
 
-TEST_F(LostFence, AValveWithAnEmptyOrOldFlashObeysAForgottenControllerOnlyIfThatHearsMostGateways) {
+TEST_F(LostFence, AValveWithAnEmptyOrOldFlashGoesOnOnlyWithAControllerThatHearsEveryGateway) {
     open(valve_flow);
     restart();
     ASSERT_TRUE(obeys(of_term(1, 0), false));
-    const Flash backup = device_flash;
+    const Flash from_before_the_replaced = device_flash;
     ASSERT_TRUE(obeys(of_term(2, 0), false));
     Serial count = 0;
-    for (const Flash& flash : {Flash{}, backup}) {
+    for (const Flash& flash : {Flash{}, from_before_the_replaced, device_flash}) {
         ASSERT_TRUE(obeys(of_term(3, ++count), false));
         device_flash = flash;
         restart();
@@ -87,7 +90,7 @@ TEST_F(LostFence, AValveWithAnEmptyOrOldFlashObeysAForgottenControllerOnlyIfThat
     }
 }
 
-TEST_F(LostFence, AValveThatRestartsWithItsFlashNeedsNoMajority) {
+TEST_F(LostFence, AValveThatRestartsEndsTheTermOfAControllerThatIsCutOffAndObeysItsNext) {
     open(valve_flow);
     for (BootCounter* counter : std::array<BootCounter*, 2>{&device_flash, &bare}) {
         device_counter = counter;
@@ -95,33 +98,34 @@ TEST_F(LostFence, AValveThatRestartsWithItsFlashNeedsNoMajority) {
         ASSERT_TRUE(obeys(of_term(2, 0), false));
         restart();
         EXPECT_FALSE(obeys(of_term(1, 1), true));
-        EXPECT_TRUE(obeys(of_term(2, 1), true));
+        EXPECT_FALSE(obeys(of_term(2, 1), true));
+        EXPECT_EQ(gateway.proofs.back().next_serial, of_term(2, 0, 1));
+        EXPECT_TRUE(obeys(of_term(3, 0), false));  // A term's first command is never marked.
+        EXPECT_TRUE(obeys(of_term(3, 1), true));
     }
 }
 
-TEST_F(LostFence, KnownIssueAFlashRestoredToTheTimeOfAReplacedControllerLetsThatOneIn) {
+using RivalTerms = LostFence;
+
+TEST_F(RivalTerms, AValveObeysOnlyTheFirstOfARoundThatReachesIt) {
     open(valve_flow);
     restart();
-    ASSERT_TRUE(obeys(of_term(1, 0), false));
-    const Flash backup = device_flash;
-    ASSERT_TRUE(obeys(of_term(2, 0), false));
-    device_flash = backup;
-    restart();
-    expect_known_issue(obeys(of_term(1, 1), true), {.right = false, .at_worst = true});
-    EXPECT_TRUE(obeys(of_term(2, 1), false));
-    EXPECT_FALSE(obeys(of_term(1, 2), true));
+    root->send_command(now, valve_flow.id, of_term(1, 0, 5), numbered(0), now + valve_flow.deadline, {});
+    run_for(valve_flow.period);
+    ASSERT_EQ(commands.size(), 1);
+    EXPECT_FALSE(obeys(of_term(1, 0, 9), false));
+    EXPECT_TRUE(obeys(of_term(1, 1, 5), false));
+    EXPECT_TRUE(obeys(of_term(2, 0), false));
 }
 
-TEST_F(LostFence, KnownIssueATakeoverBehindAPartitionIsLostWithTheFlash) {
+// A controller of 0.3.0 takes a valve again only once that has shown a serial above its own.
+TEST_F(RivalTerms, AValveWhoseControllerIsSilentEndsTheTermThatItRefuses) {
     open(valve_flow);
     restart();
-    ASSERT_TRUE(obeys(of_term(1, 0), false));
-    ASSERT_TRUE(obeys(of_term(2, 0), false));  // A term's first command is never marked.
-    ASSERT_TRUE(obeys(of_term(2, 1), true));
-    device_flash = {};
-    restart();
-    const bool obeys_the_earlier = obeys(of_term(1, 1), false);
-    expect_known_issue(obeys_the_earlier, {.right = false, .at_worst = true});
+    ASSERT_TRUE(obeys(of_term(1, 0, 5), false));
+    run_for(default_watchdog(valve_flow));
+    EXPECT_FALSE(obeys(of_term(1, 0, 9), false));
+    EXPECT_EQ(gateway.proofs.back().next_serial, of_term(1, 0, 10));
 }
 
 using FailedFlash = LostFence;

@@ -27,6 +27,18 @@ void restart(Cluster& cluster, std::size_t gateway) {
     cluster.start(gateway);
 }
 
+TEST(Commands, ANewControllerIsToldHowFarEachValveHasCome) {
+    Cluster cluster(3);
+    cluster.hear(0, sensor);
+    const Serial obeyed = cluster.hear(0, valve);
+    cluster.send(0, command(cluster, obeyed + 9, 60ms));
+    cluster.run_for(100ms);
+    cluster.send(0, wire::Hello{2, "controller"});
+    cluster.run_for(10ms);
+    EXPECT_THAT(last_from<wire::Fences>(cluster, 0).value().fences,
+                ElementsAre(::testing::FieldsAre(valve, obeyed + 1)));
+}
+
 TEST(Commands, OneThatWasHeldUpOnTheWireIsDropped) {
     Cluster cluster(3);
     cluster.send(0, command(cluster, 1, 60ms));

@@ -39,7 +39,7 @@ std::vector<Piece> sound_pieces() {
             wire::HistoryRequest{2, sensor, wire::RowKind::arrival, {}, at + 1h, 0, 2}, update});
     add(Victim::to_controller, std::initializer_list<wire::ToController>{
                                    wire::Pulse{}, wire::Evidence{{{}}, {{{}, 1, {}, PathReport{}}}, {{}}},
-                                   wire::HistoryReply{1, {{}}}, update});
+                                   wire::HistoryReply{1, {{}}}, wire::Fences{{{valve, 1}}}, update});
     return pieces;
 }
 

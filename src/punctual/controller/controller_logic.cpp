@@ -167,6 +167,15 @@ void Controller::Logic::handle(GatewayLink& /*from*/, const wire::Claims& claims
 
 void Controller::Logic::handle(GatewayLink& from, const wire::ClaimsEcho& echo) { claims_.on_echo(from.gateway, echo); }
 
+void Controller::Logic::handle(GatewayLink& /*from*/, const wire::Fences& heard) {
+    for (const auto& [flow, next_serial] : heard.fences) {
+        if (control::ValveFlow* found = flows.find_valve(flow)) {
+            found->on_fence(next_serial);
+            flows.review(*found);
+        }
+    }
+}
+
 void Controller::Logic::handle(GatewayLink& /*from*/, const wire::Statuses& statuses) {
     if (!mirror_ || !mirror_->heard(around.now, statuses)) return;
     for (const wire::StatedStatus& stated : statuses.flows) {

@@ -51,6 +51,7 @@ private:
     void handle(control::GatewayLink& from, const wire::Evidence& evidence);
     void handle(control::GatewayLink& from, const wire::Claims& claims);
     void handle(control::GatewayLink& from, const wire::ClaimsEcho& echo);
+    void handle(control::GatewayLink& from, const wire::Fences& heard);
     void handle(control::GatewayLink& from, const wire::Statuses& statuses);
     void handle(control::GatewayLink& from, const wire::Checkpoints& saved);
     void handle(control::GatewayLink& from, const wire::CheckpointsOffered& offer);

@@ -185,6 +185,12 @@ std::vector<LinkId> GatewayLinks::custodians(Instant now) const {
     return found;
 }
 
+bool GatewayLinks::all_answered(Instant since) const {
+    return std::ranges::all_of(quorum_.voters(), with_link([since](const GatewayLink& each) {
+                                   return each.custody && !each.owes_checkpoints && each.current_to() >= since;
+                               }));
+}
+
 void GatewayLinks::beat(Instant now) {
     for (const GatewayLink& gateway : links_) send(gateway.link, gateway.clock.beat(now));
     const std::ptrdiff_t working = count_working(now);

@@ -24,7 +24,7 @@ struct Handling {
     bool in_doubt = true;
     bool urgent = false;   ///< Its budget has no room for receipts that wait for company.
     bool answers = false;  ///< One of the valve's last few commands has a receipt, even if others have none.
-    bool cut_off = false;  ///< The controller hears no majority of the gateways, so it may have been replaced.
+    bool cut_off = false;  ///< A later controller may have had the valve through a gateway that is not heard.
 };
 
 /// What a flow asks for. Its own device knows this, as do gateways and controllers; relays don't.

@@ -145,7 +145,24 @@ void Clients::send(const Client& client, const wire::Evidence& evidence) {
     outlet_.send(client.link, converted_);
 }
 
+void Clients::note_serial(FlowId flow, Serial next_serial) {
+    if (number(flow) >= next_serials_.size()) next_serials_.resize(number(flow) + std::size_t{1});
+    next_serials_[number(flow)] = std::max(next_serials_[number(flow)], next_serial);
+}
+
+wire::Fences Clients::fences(const Directory& lists) const {
+    wire::Fences heard;
+    for (const FlowEntry& entry : lists.flows) {
+        const std::size_t flow = number(entry.spec.id);
+        if (entry.spec.direction == Direction::down && flow < next_serials_.size() && next_serials_[flow] > 0)
+            heard.fences.push_back({entry.spec.id, next_serials_[flow]});
+    }
+    return heard;
+}
+
 void Clients::deliver(Instant now, const std::vector<Arrival>& arrivals) {
+    for (const Arrival& arrival : arrivals) note_serial(arrival.flow, arrival.serial + 1);
+    for (const Proof& proof : held_.proofs) note_serial(proof.flow, proof.next_serial);
     held_.arrivals = arrivals;
     if (now >= expected_until_) {
         missed_.clear();

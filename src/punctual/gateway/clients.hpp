@@ -65,6 +65,8 @@ public:
     void add(Instant now, const Proof& proof);
     void add(Instant now, const wire::RouteDown& route);
     void deliver(Instant now, const std::vector<Arrival>& arrivals);
+    /// What it has delivered of the valves, for a client that was not there.
+    [[nodiscard]] wire::Fences fences(const Directory& lists) const;
 
     /// To every client that listens, but the one that it came from.
     void pass_on(Instant now, const wire::Claims& claims, LinkId from) {
@@ -93,6 +95,7 @@ private:
     }
 
     void hold(Instant now);
+    void note_serial(FlowId flow, Serial next_serial);
     void send(const Client& client, const wire::Evidence& evidence);
 
     Outlet<wire::ToController>& outlet_;
@@ -101,6 +104,7 @@ private:
     wire::Evidence held_;
     wire::Evidence converted_;
     std::vector<wire::Evidence> missed_;
+    std::vector<Serial> next_serials_;  ///< By flow number.
     Instant expected_until_ = Instant::min();
     Instant deliver_at_ = never;
 };

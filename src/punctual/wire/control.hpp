@@ -85,6 +85,17 @@ struct Evidence {
     static auto fields(auto& self) { return std::tie(self.arrivals, self.proofs, self.routes); }
 };
 
+/// The highest serial that each valve has shown to a gateway, as in `Proof`. It answers a controller's `Hello`.
+struct Fences {
+    struct Fence {
+        FlowId flow{};
+        Serial next_serial = 0;
+        static auto fields(auto& self) { return std::tie(self.flow, self.next_serial); }
+    };
+    std::vector<Fence> fences;
+    static auto fields(auto& self) { return std::tie(self.fences); }
+};
+
 struct Command {
     FlowId flow{};
     Serial serial = 0;
@@ -330,7 +341,7 @@ using ToGateway = std::variant<Hello, ClockBeat, Command, Claims, Checkpoints, N
                                Grants, Statuses, CheckpointsKept, CheckpointsWithheld, CheckpointsWanted, LinksWanted>;
 using ToController =
     std::variant<Pulse, Evidence, Claims, Checkpoints, NotesKept, HistoryReply, DirectoryUpdate, StillSearching,
-                 Statuses, CheckpointsKept, Custody, CheckpointsOffered, ClaimsEcho, LinkPage>;
+                 Statuses, CheckpointsKept, Custody, CheckpointsOffered, ClaimsEcho, LinkPage, Fences>;
 
 }  // namespace punctual::wire
 

@@ -8,15 +8,14 @@
 namespace punctual::control {
 namespace {
 
-// They keep apart two controllers that start the same round on the two sides of a partition.
-constexpr int random_bits = 16;
 // A primary that is restarted at once leaves its valves to a standby, which has been following their loops. This is
 // time for the standby's bid and claim to be heard.
 constexpr Duration newcomers_courtesy = 300ms;
 // A rival that is known only through the valve shows itself no more often than the valve is heard.
 constexpr Duration unheard_rival_life = 2500ms;
 
-constexpr Serial term_of(Serial serial) { return serial >> term_shift; }
+/// A valve that has obeyed a command is past its term's first serial. At that serial, it has only refused a term.
+constexpr bool shows_a_command(Serial valves_next) { return valves_next != first_serial_of(term_of(valves_next)); }
 
 }  // namespace
 
@@ -24,6 +23,10 @@ bool Charge::on_claim(Instant now, Serial next_serial, bool forfeit) {
     if (term_of(next_serial) < term_of(highest_)) return false;
     // Of two that drew the same term, the one that is behind gives way.
     if (next_ && next_serial < *next_) return false;
+    if (has_beaten(next_serial)) {
+        on_record(now, next_serial);
+        return false;
+    }
     next_.reset();
     highest_ = std::max(highest_, next_serial);
     claimed_term_ = term_of(next_serial);
@@ -34,23 +37,44 @@ bool Charge::on_claim(Instant now, Serial next_serial, bool forfeit) {
 void Charge::on_record(Instant now, Serial next_serial) {
     highest_ = std::max(highest_, next_serial);
     if (!next_ || term_of(next_serial) <= term_of(*next_)) return;
+    // Gateways and other controllers go by the highest term.
+    if (has_beaten(next_serial)) return begin_term();
     // Its writer has taken over, and its claims may still be on their way.
     next_.reset();
     rival_until_ = now + claim_life;
 }
 
 void Charge::on_valve(Instant now, Serial next_serial) {
-    if (next_serial <= valve_) return;
-    const bool first_news = std::exchange(valve_, next_serial) == 0;
-    const bool crossed = untried() && term_of(next_serial) > outbid_term_;
-    const bool fenced = crossed || (next_ && next_serial > *next_);
-    const bool rival_at_work = !next_ && !first_news && term_of(next_serial) >= term_of(highest_);
-    highest_ = std::max(highest_, next_serial);
-    if (fenced) next_.reset();
-    if (fenced || (rival_at_work && term_of(next_serial) != claimed_term_)) rival_until_ = now + unheard_rival_life;
+    const bool has_moved = has_heard_valve_ && next_serial > valve_ && shows_a_command(next_serial);
+    has_heard_valve_ = has_heard_valve_ || next_serial > 0;
+    if (has_moved && !next_ && round_of(next_serial) >= round_of(highest_) && term_of(next_serial) != claimed_term_)
+        rival_until_ = now + unheard_rival_life;
+    on_fence(now, next_serial);
 }
 
-bool Charge::untried() const { return next_ && term_of(valve_) < term_of(*next_); }
+void Charge::on_fence(Instant now, Serial next_serial) {
+    if (next_serial <= valve_) return;
+    const Serial before = std::exchange(valve_, next_serial);
+    highest_ = std::max(highest_, next_serial);
+    if (!next_ || (term_of(next_serial) == term_of(*next_) && next_serial <= *next_)) return;
+    // A term is over one round ahead of the valve if the ranks ran out, or if it outbid a controller of 0.3.0.
+    const bool has_changed_round = before > 0 && round_of(next_serial) > round_of(before);
+    if (round_of(next_serial) < round_of(*next_) && !has_changed_round) return;
+    // The controller that this one outbid is the earlier, and has only got to the valve first.
+    if (term_of(next_serial) == outbid_term_) return begin_term();
+    next_.reset();
+    if (shows_a_command(next_serial)) rival_until_ = now + unheard_rival_life;
+}
+
+void Charge::on_restart(bool may_have_successor) {
+    first_ = highest_;
+    if (may_have_successor) next_.reset();
+}
+
+bool Charge::has_beaten(Serial serial) const {
+    return next_ && term_of(valve_) == term_of(*next_) && round_of(serial) == round_of(valve_) &&
+           term_of(serial) != term_of(valve_);
+}
 
 bool Charge::vacant(Lookout& lookout, Instant listening_since, const Others& others, Duration long_wire) const {
     if (listening_since == never) return false;
@@ -62,12 +86,19 @@ bool Charge::vacant(Lookout& lookout, Instant listening_since, const Others& oth
 }
 
 void Charge::take() {
-    if (std::exchange(released_at_, std::nullopt) != highest_) {
-        outbid_term_ = term_of(highest_);
-        const Serial round = (outbid_term_ >> random_bits) + 1;
-        highest_ = (round << random_bits | instance_ % (Serial{1} << random_bits)) << term_shift;
-    }
-    next_ = highest_;
+    const bool is_open = round_of(valve_) < round_of(highest_) || term_of(valve_) == term_of(highest_);
+    if (std::exchange(released_at_, std::nullopt) != highest_ || !is_open) return begin_term();
+    next_ = first_ = highest_;
+}
+
+void Charge::begin_term() {
+    constexpr Serial ranks = Serial{1} << rank_bits;
+    outbid_term_ = term_of(highest_);
+    const Serial lowest = std::max(outbid_term_ + 1, (round_of(valve_) + 1) * ranks);
+    // A random step keeps apart two controllers that take over on the two sides of a partition. It leaves room for
+    // about 24 takeovers in a row that never reach the valve.
+    const Serial step = instance_ % (lowest % ranks == 0 ? ranks / 2 : ranks / 16);
+    next_ = first_ = highest_ = first_serial_of(lowest + step);
 }
 
 void Charge::release() {
@@ -82,7 +113,7 @@ Serial Charge::use_serial() {
     check(next_.has_value(), "only the controller in charge numbers commands");
     const Serial serial = next_.value_or(0);
     next_ = highest_ = serial + 1;
-    if (term_of(serial + 2) != term_of(serial)) take();
+    if (term_of(serial + 2) != term_of(serial)) begin_term();
     return serial;
 }
 

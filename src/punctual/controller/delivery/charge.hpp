@@ -5,14 +5,15 @@
 #include "punctual/controller/lookout.hpp"
 #include "punctual/controller/promise/terms.hpp"
 #include "punctual/controller/standby/others.hpp"
-#include "punctual/core/ids.hpp"
+#include "punctual/core/term.hpp"
 
 namespace punctual::control {
 
 /// Whether this controller is in charge of one valve, and the serials of its commands.
 ///
-/// A serial is a round, 16 random bits and a count. The first two are the term. A valve accepts only rising serials,
-/// so the first command of a later term fences every earlier controller, whatever the controllers believe.
+/// A takeover enters the round after the one that the valve is known to have reached. So whoever the valve has obeyed
+/// in an earlier round, it obeyed before this takeover, and it obeys only one controller in this round. Ranks order
+/// the takeovers that know of each other until then. See journal/fencing.md.
 class Charge {
 public:
     explicit Charge(std::uint64_t instance) : instance_(instance) {}
@@ -22,21 +23,24 @@ public:
     bool on_claim(Instant now, Serial next_serial, bool forfeit);
     /// A checkpoint shows that this serial was reached.
     void on_record(Instant now, Serial next_serial);
-    /// The valve accepts no serial below this. If it has obeyed a term that this controller did not know of as it took
-    /// charge, that takeover may have been the later one, and the charge ends.
+    /// The valve says that it accepts no serial below this.
     void on_valve(Instant now, Serial next_serial);
+    /// It has said so to a gateway, at some earlier time.
+    void on_fence(Instant now, Serial next_serial);
+    /// The valve may have restarted and forgotten a later controller. The charge ends unless none can have come.
+    void on_restart(bool may_have_successor);
 
     /// Whether no other controller has been heard of for long enough, while this one was listening.
     /// One that has only begun to listen lets the others go first, for longer on a `long_wire`.
     bool vacant(Lookout& lookout, Instant listening_since, const Others& others, Duration long_wire = 0us) const;
-    /// Starts a round, unless this controller was the last in charge and let go by itself. There are only a million
+    /// Starts a term, unless this controller was the last in charge and let go by itself. There are only a million
     /// rounds, which an application that opens the valve for each command would use up in weeks.
     void take();
     void release();
 
     [[nodiscard]] bool held() const { return next_.has_value(); }
-    /// It is held, but the valve is not known to have obeyed a command of this term.
-    [[nodiscard]] bool untried() const;
+    /// The valve is known to have obeyed this charge, and not known to have restarted since.
+    [[nodiscard]] bool obeyed() const { return next_ && valve_ > first_; }
     [[nodiscard]] std::optional<Serial> next_serial() const { return next_; }
     /// Only while it is held.
     Serial use_serial();
@@ -44,11 +48,17 @@ public:
     [[nodiscard]] std::int64_t sent_since(Serial serial) const;
 
 private:
+    /// Whether this is a term that the valve will never obey, since it has obeyed this controller in the same round.
+    [[nodiscard]] bool has_beaten(Serial serial) const;
+    void begin_term();
+
     std::uint64_t instance_;
     std::optional<Serial> next_;
     std::optional<Serial> released_at_;
     Serial highest_ = 0;
+    Serial first_ = 0;  ///< Of the commands since the takeover, or since the valve's restart.
     Serial valve_ = 0;
+    bool has_heard_valve_ = false;
     Serial claimed_term_ = 0;
     Serial outbid_term_ = 0;  ///< The highest that was known as this controller began its own.
     Instant rival_until_ = long_ago;

@@ -102,7 +102,7 @@ void ValveFlow::dispatch(Sent command, bool in_charge) {
     if (!route) {
         around().drops.on_drop(spec().id, around().gateways.serve(now) ? DropReason::no_route : DropReason::no_gateway);
         end(sent, CommandOutcome::not_sent, "no answering gateway has a way to the valve");
-    } else if (may_be_fenced(*route)) {
+    } else if (may_be_fenced()) {
         around().drops.on_drop(spec().id, DropReason::no_gateway);
         end(sent, CommandOutcome::not_sent, "another controller may have taken over while its gateway was not heard");
     } else if (expires <= now) {
@@ -115,11 +115,8 @@ void ValveFlow::dispatch(Sent command, bool in_charge) {
             served && (around().config.prompt_receipts || pace().last() * (budget_left() - 1) < urgent_budget);
         const bool answers =
             sent.serial <= last_confirmed_ + outage_run || issued <= last_confirmed_issued_ + valve_memory;
-        // Only a valve that has obeyed this term can tell by it that its flash has gone back.
-        const bool obeyed = sent.serial >> term_shift == last_confirmed_ >> term_shift;
-        // Nothing that it has yet to hear of can be older than a valve's restart.
-        const bool cut_off = obeyed && (!around().gateways.has_read_past() ||
-                                        now > around().gateways.majority_answered() + valve_memory);
+        // The valve then checks that it has obeyed this term since it started.
+        const bool cut_off = (charge_.obeyed() || may_have_restarted_ || has_lost_sight()) && is_cut_off();
         around().gateways.send(route->gateway->link, wire::Command{spec().id,
                                                                    sent.serial,
                                                                    sent.payload,
@@ -162,8 +159,11 @@ void ValveFlow::set_unreadable(bool unreadable) {
 }
 
 void ValveFlow::on_proof(const Proof& proof) {
-    heard(proof);
     charge_.on_valve(around().now, proof.next_serial);
+    const bool restarted = proof.boot && life_ && life_ != proof.boot->life;
+    may_have_restarted_ = may_have_restarted_ || restarted || (has_lost_sight() && !charge_.obeyed());
+    if (proof.boot) life_ = proof.boot->life;
+    heard(proof);
     if (const auto verdict = proof.path ? proof.path->verdict : proof.verdict)
         set_unreadable(verdict == commands_unreadable);
     if (!proof.path) return;
@@ -240,7 +240,7 @@ FlowStatus ValveFlow::status() const {
     Lookout lookout(around().now);
     status.vacant = around().last_receipt == never && may_take(lookout);
     const auto route = routes_.best(around().now, around().gateways);
-    status.reachable = route && !may_be_fenced(*route) && sent_.size() < max_unsettled;
+    status.reachable = route && !may_be_fenced() && sent_.size() < max_unsettled;
     if (!rival().empty()) {
         status.budget_left = rival_claim_.budget_left;
         status.bound = rival_claim_.bound;
@@ -309,13 +309,11 @@ bool ValveFlow::has_listened(Lookout& lookout) const {
     return listening != never && lookout.passed(listening + shortest_listening);
 }
 
-bool ValveFlow::may_be_fenced(const RoutesDown::Choice& route) const {
-    const Instant now = around().now;
-    if (now < around().gateways.back_at() + shortest_listening) return true;
-    // The gateway was beyond a split, where the valve may have obeyed a lower term. The valve's next word will tell.
-    const Instant back = around().gateways.listening_since(now, route.gateway->gateway);
-    return charge_.untried() && back != never && back > std::max(took_charge_, lease().heard()) && now < back + notice;
-}
+bool ValveFlow::may_be_fenced() const { return around().now < around().gateways.back_at() + shortest_listening; }
+
+bool ValveFlow::is_cut_off() const { return !around().gateways.all_answered(around().now - valve_memory); }
+
+bool ValveFlow::has_lost_sight() const { return around().now > std::max(took_charge_, lease().heard()) + notice; }
 
 bool ValveFlow::has_way() const {
     const Instant now = around().now;
@@ -350,6 +348,14 @@ bool ValveFlow::has_let_a_primary_go_first(Lookout& lookout) const {
 
 void ValveFlow::review_charge(Lookout& lookout) {
     const bool wanted = is_wanted();
+    // After a break, the gateways come back one by one.
+    const bool is_settled = around().gateways.listening_since(around().now) <= around().now - valve_memory;
+    if (may_have_restarted_ && (is_settled || !is_cut_off())) {
+        may_have_restarted_ = false;
+        charge_.on_restart(is_cut_off());
+    }
+    // It has gone on in a new term, and gateways keep only the checkpoint of the highest.
+    if (charge_.held() && std::exchange(reached_, charge_.next_serial()) != charge_.next_serial()) save();
     if ((wanted || !awaiting_bid_.empty()) && may_take(lookout) && has_let_a_primary_go_first(lookout)) {
         // One that insists is in no race.
         if (insisting() || around().bids.contend(spec().id, lookout)) take_charge();
@@ -381,6 +387,8 @@ void ValveFlow::end_wait_for_bid(Lookout& lookout) {
 }
 
 void ValveFlow::take_charge() {
+    // A controller that takes its own valve again inherits nobody's sensors.
+    if (!reached_ || predecessor_ || rival_heard_ > took_charge_) around().took_over = around().now;
     if (predecessor_) {
         const auto& [checkpoint, saved] = *predecessor_;
         const std::int64_t sent_since = charge_.sent_since(checkpoint.next_serial);
@@ -390,7 +398,8 @@ void ValveFlow::take_charge() {
         predecessor_.reset();
     }
     charge_.take();
-    around().took_over = took_charge_ = around().now;
+    may_have_restarted_ = false;
+    took_charge_ = around().now;
     rival_stranded_since_ = never;
     around().bids.withdraw(spec().id);
     insisting_until_ = long_ago;

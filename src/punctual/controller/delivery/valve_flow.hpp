@@ -27,6 +27,7 @@ public:
     void on_proof(const Proof& proof) override;
     void on_checkpoint(const wire::Checkpoint& checkpoint) override;
     void on_route(Address gateway, const wire::RouteDown& route) { routes_.on_route(around().now, gateway, route); }
+    void on_fence(Serial next_serial) { charge_.on_fence(around().now, next_serial); }
     void on_claim(const std::string& controller, const wire::Claim& claim);
     /// Call when it leaves the lists. If it returns, what was claimed of it is no longer so.
     void forget_claim() { rival_heard_ = long_ago; }
@@ -74,7 +75,11 @@ private:
     /// Whether it would have heard another controller's claims by now.
     bool has_listened(Lookout& lookout) const;
     /// Whether another controller may have taken the valve unheard, and the valve might obey this one all the same.
-    [[nodiscard]] bool may_be_fenced(const RoutesDown::Choice& route) const;
+    [[nodiscard]] bool may_be_fenced() const;
+    /// Whether there is a gateway through which another controller could take the valve unheard.
+    [[nodiscard]] bool is_cut_off() const;
+    /// Since the takeover, the valve has had the silence in which to obey another controller and then restart.
+    [[nodiscard]] bool has_lost_sight() const;
     /// A gateway that answers, and can store receipts, has a way to the valve.
     [[nodiscard]] bool has_way() const;
     /// It has been listening to a majority of the gateways, or to one that has a way to the valve.
@@ -126,6 +131,8 @@ private:
     Instant rival_heard_ = long_ago;
     Instant rival_stranded_since_ = never;  ///< Since when it has had no way to the valve, while this one has had one.
     Instant took_charge_ = long_ago;
+    std::optional<std::uint16_t> life_;  ///< Of the valve, as in `BootReport`.
+    bool may_have_restarted_ = false;    ///< And `charge_` has yet to be told.
 };
 
 }  // namespace punctual::control

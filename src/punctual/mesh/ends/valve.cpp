@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "punctual/core/term.hpp"
 #include "punctual/core/valve_verdict.hpp"
 
 namespace punctual::mesh {
@@ -100,9 +101,6 @@ void Valve::on_command(Instant now, Message command, Meaning meaning) {
         const bool fenced = next_serial_ - command.serial > serial_block;
         context_.drops.on_drop(flow_.id, fenced ? DropReason::fenced : DropReason::out_of_order);
         if (fenced) reporter_.hurry(now);
-    } else if (command.unvouched && command.serial >> term_shift > next_serial_ >> term_shift) {
-        // It has obeyed this term and forgotten it, so it may have forgotten a later one too.
-        context_.drops.on_drop(flow_.id, DropReason::fenced);
     } else if (place != waiting_.end() && place->serial == command.serial) {
         context_.drops.on_drop(flow_.id, DropReason::duplicate);
     } else {
@@ -127,7 +125,23 @@ bool Valve::write_fence(Serial serial) {
     }
 }
 
+bool Valve::is_in_order(const Message& command) const {
+    // A flash that has been restored looks intact, though it has forgotten later controllers.
+    if (command.unvouched && term_of(command.serial) != obeyed_term_) return false;
+    return may_follow(next_serial_, command.serial);
+}
+
+void Valve::refuse_term(Instant now, const Message& command) {
+    context_.drops.on_drop(flow_.id, DropReason::fenced);
+    // A serial beyond its term tells a controller of any release to take the valve again. That also shuts the present
+    // controller out, so one that is at work keeps its round.
+    if (watchdog_at_ == never || may_follow(next_serial_, command.serial))
+        next_serial_ = std::max(next_serial_, first_serial_of(term_of(command.serial) + 1));
+    reporter_.hurry(now);
+}
+
 void Valve::hand_over(Instant now, const Command& command) {
+    if (!is_in_order(command)) return refuse_term(now, command);
     // Power may fail as soon as a new controller is obeyed, and the old one must stay fenced.
     const bool takes_over = fence_ == 0 || command.serial >= std::max(fence_, next_serial_) + serial_block;
     if (takes_over && now <= command.expires) {
@@ -144,6 +158,7 @@ void Valve::hand_over(Instant now, const Command& command) {
     if (!takes_over) skipped_.add(now, static_cast<double>(command.serial - next_serial_));
     const bool new_block = command.serial / serial_block != (std::max(fence_, next_serial_) - 1) / serial_block;
     next_serial_ = command.serial + 1;
+    obeyed_term_ = term_of(command.serial);
     // The seal's meaning may be from before units were filled in, so it is no label for the file's row.
     const Payload payload(command.payload, Label{});
     if (listener_.accepts(flow_.id, payload)) {

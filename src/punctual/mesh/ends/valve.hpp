@@ -9,9 +9,9 @@
 namespace punctual::mesh {
 
 /// Where one flow's commands leave the mesh, and their last guard. It hands over a command only if its tag is right,
-/// its deadline has not passed, and its serial is above every earlier one. That also fences an old controller, because
-/// a new one takes over by jumping to higher serials. The flash keeps the fence through a restart. If it has lost the
-/// term of a controller that was obeyed before, that controller must hear a majority of the gateways.
+/// its deadline has not passed, and its serial is above every earlier one. It alone puts controllers in order: it obeys
+/// the first term of each round that reaches it, which fences all others up to that round. The flash keeps the fence
+/// through a restart, after which a controller goes on only if it hears every gateway, or takes the valve again.
 class Valve {
 public:
     Valve(Instant now, const FlowSpec& flow, Instant device_started, const EndContext& context,
@@ -40,6 +40,9 @@ private:
     [[nodiscard]] Instant release_time(const Message& command) const;
     [[nodiscard]] Contents open(const Message& command, Meaning meaning) const;
     void set_verdict(Instant now, Verdict verdict);
+    /// Whether its controller is sure to be no earlier than any that the valve has obeyed.
+    [[nodiscard]] bool is_in_order(const Message& command) const;
+    void refuse_term(Instant now, const Message& command);
     bool write_fence(Serial serial);
     void hand_over(Instant now, const Command& command);
     void give_receipt(Instant now, const Command& command);
@@ -61,6 +64,7 @@ private:
     KeyDoubt doubt_;
     Serial next_serial_;
     Serial fence_;                        ///< What the flash holds.
+    std::optional<Serial> obeyed_term_;   ///< The last since the start.
     std::vector<Command> waiting_;        ///< In order of serial.
     std::uint8_t receipts_priority_ = 0;  ///< They rank as the last command did.
     Tenure receipts_tenure_ = Tenure::single;
