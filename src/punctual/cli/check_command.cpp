@@ -5,6 +5,7 @@
 
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/shared_options.hpp"
+#include "punctual/planner/sole_relays.hpp"
 #include "punctual/plant/numbering.hpp"
 #include "punctual/values/json.hpp"
 
@@ -58,6 +59,7 @@ public:
         };
         // As the plant's first provisioning would.
         attempt([&] { renumber(plant.directory, {}); });
+        attempt([&] { planner::check_sole_relays(plant); });
         for (const std::string& file : scenarios_) attempt([&] { load_scenario(file, plant); });
         if (!mistakes.empty()) throw BadInput(fmt::format("{}", fmt::join(mistakes, "\n")));
 
