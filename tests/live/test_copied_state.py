@@ -1,10 +1,9 @@
-"""Open bugs in which a state folder, or a copy of one, is trusted over the plant."""
+"""Neither a state folder nor a copy of one is trusted over the plant."""
 import os
 import shutil
 from pathlib import Path
 from unittest import mock
 
-from known_issue import equal_to, expect_known_issue
 from live_plant import eventually
 from spread_plant import SpreadTest, takes_calls
 
@@ -13,18 +12,20 @@ class CopiedState(SpreadTest):
     def device_file(self) -> bytes:
         return (self.state / "devices/PT-1.device").read_bytes()
 
-    def test_known_issue_a_renewal_on_a_copy_leaves_the_original_its_keys(self) -> None:
+    def test_a_renewal_on_a_copy_leaves_the_original_its_keys(self) -> None:
         self.finish(self.run_plant(), interrupt=True)
         own = self.device_file()
         copy = shutil.copytree(self.state, self.scratch / "copy", ignore=shutil.ignore_patterns("*.sock"))
         rehearsal = self.start("run", self.plant, "--state", copy)
         eventually(lambda: self.readings("--state", copy))
         self.punctual("renew", "plant-key", "--state", copy)
+        self.punctual("renew", "authority", "--state", copy)
         self.finish(rehearsal, interrupt=True)
         self.run_plant()
-        expect_known_issue(self.device_file() == own, right=equal_to(True), at_worst=equal_to(False))
+        eventually(self.readings)
+        self.assertEqual(self.device_file(), own)
 
-    def test_known_issue_a_backup_from_before_a_renewal_issues_a_valid_credential(self) -> None:
+    def test_a_backup_from_before_a_renewal_issues_a_valid_credential(self) -> None:
         library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
         with mock.patch.dict(os.environ, LD_PRELOAD=str(library), FAKETIME="-800d", FAKETIME_DONT_FAKE_MONOTONIC="1"):
             self.provision()
@@ -34,5 +35,6 @@ class CopiedState(SpreadTest):
         self.assertTrue(takes_calls("GW-1", self.state / "clients/operator"))
         self.restore()
         self.punctual("credential", "historian")
-        expect_known_issue(takes_calls("GW-1", self.state / "clients/historian"),
-                           right=equal_to(True), at_worst=equal_to(False))
+        self.assertTrue(takes_calls("GW-1", self.state / "clients/historian"))
+        self.punctual("provision", self.plant, "--addresses=addresses.toml", "--state=state")
+        self.assertTrue(takes_calls("GW-1", self.state / "clients/operator"))

@@ -2,6 +2,7 @@
 
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/live_options.hpp"
+#include "punctual/live/provisioning/certificates_end.hpp"
 #include "punctual/live/provisioning/consult.hpp"
 #include "punctual/live/provisioning/provision.hpp"
 #include "punctual/live/provisioning/revoked_list.hpp"
@@ -27,6 +28,11 @@ public:
         live::learn_revoked(state);
         const auto rights = command_ ? net::Rights::commander : net::Rights::reader;
         fmt::print("{}\n", live::add_client(state, words.front(), rights).string());
+        if (live::life_of_new_certificate(state) <= 0s) {
+            fmt::print(stderr,
+                       "Its certificate has expired, like all that this state folder knows of. Run `punctual renew "
+                       "certificates` while the gateways run.\n");
+        }
         return ExitStatus::ok;
     }
 

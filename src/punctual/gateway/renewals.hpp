@@ -21,6 +21,9 @@ public:
 
     [[nodiscard]] const PlantKeys& keys() const { return keys_; }
     [[nodiscard]] const std::string& warning() const { return folder_.warning; }
+    [[nodiscard]] std::optional<UtcTime> certificate_ends() const {
+        return folder_.certificates.empty() ? std::nullopt : std::optional(folder_.certificates.front().expires);
+    }
 
 private:
     Ring& ring_;

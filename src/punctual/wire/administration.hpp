@@ -19,8 +19,10 @@ struct Lists {
     bool whole = false;  ///< As in `PollAnswer`.
     PlantKeys keys;
     std::vector<std::uint8_t> first_channels;  ///< As in `GatewayConfig`. A gateway of 0.3.0 sends none.
+    std::optional<UtcTime> certificate_ends;   ///< Of the gateway's own. Likewise.
     static auto fields(auto& self) {
-        return std::tie(self.directory, self.revoked, self.flows_used, self.whole, self.keys, self.first_channels);
+        return std::tie(self.directory, self.revoked, self.flows_used, self.whole, self.keys, self.first_channels,
+                        self.certificate_ends);
     }
 };
 
@@ -39,11 +41,13 @@ struct ChangeProgress {
     std::vector<Address> stranded;       ///< The devices that can't do without the gateway that is leaving.
     std::vector<std::uint8_t> channels;  ///< Those that the whole mesh uses. None while it changes over.
     bool declines_history = false;  ///< The gateway that changes has rows that this one's limits leave no room for.
+    bool owes_hop_key = false;      ///< As in `Coverage`.
 
     bool operator==(const ChangeProgress&) const = default;
     static auto fields(auto& self) {
         return std::tie(self.lists, self.serving, self.whole, self.caught_up, self.merged, self.has_copies,
-                        self.hears_controllers, self.cells, self.stranded, self.channels, self.declines_history);
+                        self.hears_controllers, self.cells, self.stranded, self.channels, self.declines_history,
+                        self.owes_hop_key);
     }
 };
 

@@ -7,6 +7,7 @@
 #include "punctual/gateway/directory_keeper.hpp"
 #include "punctual/gateway/read_quorum.hpp"
 #include "punctual/host/setup_file.hpp"
+#include "punctual/live/provisioning/certificates_end.hpp"
 #include "punctual/live/provisioning/disk_owner.hpp"
 #include "punctual/live/provisioning/founding.hpp"
 #include "punctual/live/provisioning/plant_numbers.hpp"
@@ -32,9 +33,14 @@ wire::Lists stored_lists(const Path& folder) {
     }
 }
 
+void note_renewals(const StateFolder& state, const GatewayLists& lists) {
+    record_keys(state, lists.keys());
+    if (const auto end = lists.certificates_end()) note_certificates_end(state, *end);
+}
+
 void note_answers(const StateFolder& state, const GatewayLists& lists) {
     if (!lists.empty()) note_founded(state);
-    record_keys(state, lists.keys());
+    note_renewals(state, lists);
     if (!lists.revoked().empty()) add_revoked(state.root / revoked_file, lists.revoked());
 }
 
@@ -78,7 +84,7 @@ Running consult_gateways(const StateFolder& state, const Provisioning& next) {
     const bool lists_may_change = is_edit(next.loaded, known) || has_open_trial(state);
     // This may be the plant's first start, although a gateway elsewhere answers already.
     if (next.restart && !lists_may_change) {
-        record_keys(state, lists.keys());
+        note_renewals(state, lists);
         return running;
     }
     note_answers(state, lists);

@@ -32,6 +32,8 @@ public:
     [[nodiscard]] const PlantKeys& keys() const { return keys_; }
     /// Each list of channels with which one of them has started.
     [[nodiscard]] const std::set<std::vector<std::uint8_t>>& first_channels() const { return first_channels_; }
+    /// When the last of their certificates ends.
+    [[nodiscard]] std::optional<UtcTime> certificates_end() const { return certificates_end_; }
     /// Those that have been read.
     [[nodiscard]] std::set<std::string> gateways() const;
     [[nodiscard]] bool empty() const { return whole_.empty(); }
@@ -51,6 +53,7 @@ private:
     std::uint32_t flows_used_ = 0;
     std::map<std::string, bool> whole_;
     PlantKeys keys_;
+    std::optional<UtcTime> certificates_end_;
     std::set<std::vector<std::uint8_t>> first_channels_;
     std::string clash_;
 };

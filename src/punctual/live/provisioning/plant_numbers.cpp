@@ -8,6 +8,7 @@
 #include "punctual/host/log_line.hpp"
 #include "punctual/host/setup_file.hpp"
 #include "punctual/live/provisioning/gateway_setup.hpp"
+#include "punctual/live/provisioning/outside_records.hpp"
 #include "punctual/plant/plant.hpp"
 
 namespace punctual::live {
@@ -19,9 +20,7 @@ namespace fs = std::filesystem;
 constexpr int last_shared_format = 4;
 
 /// Each later format has its own, so that an earlier release can still start from its backup.
-std::optional<Path> numbering_copy(const StateFolder& state, int format) {
-    return outside_copy(state, "numbering", format > last_shared_format ? fmt::format(".{}.json", format) : ".json");
-}
+std::string extension_of(int format) { return format > last_shared_format ? fmt::format(".{}.json", format) : ".json"; }
 
 /// Provisioning writes them only after the files that they are made from.
 bool has_parts(const StateFolder& state) {
@@ -47,15 +46,14 @@ Numbering known_numbering(const StateFolder& state) {
     if (!has_parts(state)) return load_numbering(state.root / numbering_file);
     require_sources(state);
     Numbering numbering = load_numbering(state.root / numbering_file);
-    std::error_code unreadable;
     for (int format = numbering_format(); format >= last_shared_format; --format) {
-        const std::optional<Path> copy = numbering_copy(state, format);
-        if (!copy || !fs::exists(*copy, unreadable)) continue;
-        Numbering outside = load_numbering(*copy);
-        // One that clashes is of another copy of the folder, and not of a later time of this one.
-        if (outside.directory.version > numbering.directory.version &&
-            clash(numbering.directory, outside.directory).empty())
-            numbering = std::move(outside);
+        for (const Path& copy : followed_records(state, "numbering", extension_of(format))) {
+            Numbering outside = load_numbering(copy);
+            // One that clashes is of another copy of the folder, and not of a later time of this one.
+            if (outside.directory.version > numbering.directory.version &&
+                clash(numbering.directory, outside.directory).empty())
+                numbering = std::move(outside);
+        }
     }
     const auto gateway = std::ranges::find(numbering.directory.devices, Role::gateway, &DeviceEntry::role);
     if (gateway == numbering.directory.devices.end()) return numbering;
@@ -71,9 +69,10 @@ Numbering known_numbering(const StateFolder& state) {
 void save_numbering(const StateFolder& state, const Numbering& numbering) {
     const std::string text = to_text(numbering);
     net::write_private_file(state.root / numbering_file, text);
-    const auto copy = numbering_copy(state, numbering_format());
     // Every backup has the first version.
-    if (!copy || numbering.directory.version <= 1) return;
+    if (numbering.directory.version <= 1) return;
+    const auto copy = own_record(state, "numbering", extension_of(numbering_format()));
+    if (!copy) return;
     try {
         net::make_private_folder(copy->parent_path());
         net::write_private_file(*copy, text);

@@ -9,6 +9,7 @@
 #include "punctual/gateway/revocations.hpp"
 #include "punctual/host/boot_counter_file.hpp"
 #include "punctual/host/setup_file.hpp"
+#include "punctual/live/provisioning/certificates_end.hpp"
 #include "punctual/live/provisioning/device_files.hpp"
 #include "punctual/live/provisioning/founding.hpp"
 #include "punctual/live/provisioning/gateway_setup.hpp"
@@ -106,15 +107,6 @@ void list_endpoints(Directory& next, const Directory& before, const client::Addr
     }
 }
 
-/// A certificate that is added to a plant ends together with the others. A part checks dates only while its own
-/// holds, so one that outlasted the others would refuse them all if a renewal were forgotten.
-Duration life_of_new_certificate(const StateFolder& state) {
-    constexpr UtcTime endless{std::chrono::years{1000}};  // Those from before 0.3.0 hold until 9999.
-    const Path first = state.air() / client::credential_file;
-    const UtcTime end = fs::exists(first) ? net::facts_of(net::Credential{net::read_file(first)}).expires : endless;
-    return end < endless ? end - net::utc_now() : net::certificate_life;
-}
-
 /// Keeps the folder's credential if it is the right one.
 void write_access(const StateFolder& state, const Path& folder, const net::Identity& identity) {
     net::make_private_folder(folder);
@@ -124,7 +116,8 @@ void write_access(const StateFolder& state, const Path& folder, const net::Ident
     const net::Credential authority{net::read_file(state.authority())};
     if (fs::exists(file)) {
         const net::CertificateFacts facts = net::facts_of(net::Credential{net::read_file(file)});
-        if (facts.holder == identity && facts.authority >= net::oldest_authority(authority)) return;
+        const bool missed_renewal = facts.expires <= net::utc_now() && life_of_new_certificate(state) > 0s;
+        if (facts.holder == identity && facts.authority >= net::oldest_authority(authority) && !missed_renewal) return;
     }
     net::write_private_file(file, net::issue(authority, identity, life_of_new_certificate(state)).pem);
 }

@@ -7,12 +7,14 @@
 #include "punctual/host/setup_file.hpp"
 #include "punctual/live/provisioning/generations.hpp"
 #include "punctual/live/provisioning/key_files.hpp"
+#include "punctual/live/provisioning/outside_records.hpp"
 #include "punctual/net/credential.hpp"
 #include "punctual/wire/renewal.hpp"
 
 namespace punctual::live {
 namespace {
 
+constexpr std::string_view record_kind = "renewals";
 constexpr std::string_view sealed_record = "sealed.keys";
 
 struct SealedKeys {
@@ -51,10 +53,8 @@ private:
     siv_cmac_aes128_ctx context_{};
 };
 
-std::optional<Path> copy_folder(const StateFolder& state) { return outside_copy(state, "renewals", ""); }
-
 void update_copy(const StateFolder& state, const auto& write) {
-    const auto folder = copy_folder(state);
+    const auto folder = own_record(state, record_kind, "");
     if (!folder) return;
     try {
         net::make_private_folder(*folder);
@@ -105,12 +105,21 @@ void record_oldest_authority(const StateFolder& state, std::uint32_t generation)
 
 void recall_renewals(const StateFolder& state) {
     if (!exists(state.authority()) || !exists(state.plant_key())) return;
-    const auto folder = copy_folder(state);
-    if (!folder) return;
-    refuse_retired(*folder, state.authority(), "restore a backup from after the last `punctual renew authority`");
-    record_oldest_authority(state, read_oldest_authority(*folder));
-    const StateKeys keys(state);
-    record_keys(state, std::max(keys.renewed, keys_in_copy(*folder, keys.founding)));
+    std::ignore = own_record(state, record_kind, "");  // From now on, copies of this folder are known to be younger.
+    for (const Path& folder : followed_records(state, record_kind, "")) {
+        refuse_retired(folder, state.authority(),
+                       fmt::format("restore a backup from after the last `punctual renew authority`. If that was only "
+                                   "tried on a copy, delete {}",
+                                   folder.string()));
+        record_oldest_authority(state, read_oldest_authority(folder));
+        const StateKeys keys(state);
+        if (const PlantKeys recorded = keys_in_copy(folder, keys.founding); keys.renewed < recorded) {
+            host::log_line(
+                fmt::format("this state folder is from before a renewal, and takes the keys in {}", folder.string()));
+            record_keys(state, recorded);
+        }
+    }
+    record_keys(state, StateKeys(state).renewed);
 }
 
 }  // namespace punctual::live

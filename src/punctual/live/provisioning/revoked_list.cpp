@@ -9,6 +9,7 @@
 #include <boost/locale/encoding_utf.hpp>
 
 #include "punctual/gateway/revocations.hpp"
+#include "punctual/live/provisioning/outside_records.hpp"
 #include "punctual/plant/mistakes.hpp"
 #include "punctual/plant/plant.hpp"
 
@@ -105,9 +106,7 @@ void add_revoked(const Path& file, const std::set<std::string>& names) {
 
 std::set<std::string> revoked_clients(const StateFolder& state) {
     std::set<std::string> names = read_revoked(state.root / revoked_file);
-    if (const auto copy = revoked_copy(state); copy && access(copy->parent_path().c_str(), X_OK) == 0) {
-        names.merge(read_revoked(*copy));
-    }
+    for (const Path& copy : followed_records(state, "revoked", ".txt")) names.merge(read_revoked(copy));
     std::error_code none_yet;
     for (const Path& gateway : fs::directory_iterator(state.gateways(), none_yet)) {
         try {
@@ -132,6 +131,6 @@ void keep_revoked_copy(const StateFolder& state) {
     }
 }
 
-std::optional<Path> revoked_copy(const StateFolder& state) { return outside_copy(state, "revoked", ".txt"); }
+std::optional<Path> revoked_copy(const StateFolder& state) { return own_record(state, "revoked", ".txt"); }
 
 }  // namespace punctual::live
