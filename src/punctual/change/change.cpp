@@ -210,6 +210,7 @@ Outcome Change::apply(Duration watch) {
     on_trial.insert(on_trial.end(), resumed.begin(), resumed.end());
     try_out(std::move(on_trial), watch, outcome);
     note_ungranted();
+    await_hop_key(outcome);
 
     trial_.await_admission(ids_of(added), watch);
     for (const std::size_t row : added) {
@@ -319,15 +320,32 @@ void Change::await_channels(Outcome& outcome) {
     const auto has_changed = [&](const auto& report) {
         return report.second.progress.channels == wanted_.band.channels;
     };
-    const net::MachineTime began = net::machine_now();
-    for (bool has_said = false; std::ranges::none_of(administrator_.reports(), has_changed); trial_.pause()) {
-        const Duration waited = net::machine_now() - began;
-        if (waited > worth_saying && !std::exchange(has_said, true))
-            options_.say("Waiting for the mesh to change channels");
-        if (waited < options_.wait && !trial_.interrupted()) continue;
+    if (!await_mesh("to change channels", [&] { return std::ranges::any_of(administrator_.reports(), has_changed); }))
         outcome.unfinished = "The mesh has not changed its channels yet. It goes on by itself";
-        return;
+}
+
+void Change::await_hop_key(Outcome& outcome) {
+    const auto has_it = [&] {
+        bool is_known = false;
+        for (const auto& [gateway, report] : administrator_.reports()) {
+            if (!report.progress.lists || report.progress.lists->version < known_.directory.version) continue;
+            if (report.progress.owes_hop_key) return false;
+            is_known = true;
+        }
+        return is_known;
+    };
+    if (outcome.unfinished.empty() && !await_mesh("to take a hop key that no revoked device knows", has_it))
+        outcome.unfinished = "The mesh still uses a hop key that a revoked device knows. It goes on by itself";
+}
+
+bool Change::await_mesh(const std::string& words, const std::function<bool()>& is_done) {
+    const net::MachineTime began = net::machine_now();
+    for (bool has_said = false; !is_done(); trial_.pause()) {
+        const Duration waited = net::machine_now() - began;
+        if (waited > worth_saying && !std::exchange(has_said, true)) options_.say("Waiting for the mesh " + words);
+        if (waited >= options_.wait || trial_.interrupted()) return false;
     }
+    return true;
 }
 
 void Change::change_gateways(Duration watch, Outcome& outcome) {

@@ -64,6 +64,10 @@ private:
     void keep(std::size_t row, std::string reason, Outcome& outcome);
     void change_gateways(Duration watch, Outcome& outcome);
     void await_channels(Outcome& outcome);
+    /// A revoked device can make messages late until the mesh has a hop key that it does not know.
+    void await_hop_key(Outcome& outcome);
+    /// False if the wait is over first.
+    bool await_mesh(const std::string& words, const std::function<bool()>& is_done);
     /// Takes over the rows that a controller has edited meanwhile. Throws std::runtime_error if it has changed more.
     void keep_proposals();
     /// The gateways stay as they are, but for the step.

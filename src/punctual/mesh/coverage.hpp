@@ -11,6 +11,7 @@ struct Coverage {
     std::vector<Address> cells;     ///< The gateways in the plan that runs. None while it is giving way to another.
     std::vector<Address> stranded;  ///< The devices that no plan reaches without the gateway that is leaving.
     std::vector<Channel> channels;  ///< Those of the beacons and of every plan. None while they differ.
+    bool owes_hop_key = false;      ///< A revoked node knows the one that is in use.
 };
 
 }  // namespace punctual
