@@ -31,6 +31,7 @@ struct Rig::Side : Base {
 
 struct Rig::DeviceSide final : Side<Carrier> {
     using Side::Side;
+    [[nodiscard]] Occasions occasions() const override { return rig.at_device; }
     void submit(Instant /*now*/, const Message& message) override {
         rig.after_a_hop([&rig = rig, got = rig.carried(message)] {
             if (rig.swallows) return;
@@ -51,6 +52,7 @@ struct Rig::DeviceSide final : Side<Carrier> {
 
 struct Rig::RootSide final : Side<RootCarrier> {
     using Side::Side;
+    [[nodiscard]] Occasions occasions() const override { return rig.at_gateway; }
     void submit(Instant /*now*/, const Message& command) override {
         send([&rig = rig, got = rig.carried(command)] { rig.device_end_->on_command(rig.now, got); });
     }

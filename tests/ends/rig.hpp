@@ -50,7 +50,10 @@ public:
     std::function<void()> after_command;
     bool swallows = false;          ///< Messages to the gateway are lost.
     std::size_t message_bytes = 0;  ///< Of all readings and commands sent.
-    bool crowded = false;           ///< Air is short.
+    /// Without a time, nothing is dated.
+    Occasions at_device;
+    Occasions at_gateway;
+    bool crowded = false;  ///< Air is short.
 
 private:
     template <class Base>

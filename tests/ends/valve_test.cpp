@@ -513,15 +513,58 @@ TEST_F(Watchdog, IsNotPutOffByAChangeAfterTheLastCommand) {
     EXPECT_THAT(watchdogs, ElementsAre(last + patience()));
 }
 
-// A revoked relay can do this to a device that the new hop key has not reached.
-TEST_F(Commands, KnownIssueAreHandedOverLateIfARevokedRelayLiesAboutTheirAge) {
-    join();
-    Message held = issued(100);
-    run_for(4 * flow.deadline);
-    held.expires = now + flow.deadline / 2;
-    relay(held);
+/// A relay holds commands back, and passes them on as new ones.
+class LyingRelay : public Commands {
+protected:
+    LyingRelay() {
+        at_device = at_gateway = {ClockMapping{}, 0, {old_key}};
+        join();
+    }
+
+    /// Whether the valve obeys it. The relay says that it expires `added` later than it does.
+    bool passes_on(Duration added) {
+        const Instant expires = now + life_of(Kind::command, flow);
+        ++serial;
+        Message held =
+            make_message(Kind::command, flow, serial, numbered(serial), expires + added,
+                         MessageKey(keys_of(device_address).device), false, false, at_gateway.of_command(expires));
+        run_for(std::max<Duration>(added, 1ms));
+        commands.clear();
+        relay(held);
+        run_for(flow.deadline);
+        return !commands.empty();
+    }
+
+    static constexpr std::uint32_t old_key = 0x11111111;
+    static constexpr std::uint32_t new_key = 0x77777777;
+    Serial serial = 100;
+};
+
+TEST_F(LyingRelay, GivesNoCommandMoreThanAStep) {
+    for (Duration added = Occasions::most_gain; added < 10s; added += added / 8) {
+        EXPECT_FALSE(passes_on(added));
+        ASSERT_TRUE(passes_on(-flow.deadline / 2));
+    }
+}
+
+TEST_F(LyingRelay, ThatIsRevokedBringsNoCommandToAValveThatLacksTheNewHopKey) {
+    at_gateway.hop_keys = {new_key, old_key};
+    EXPECT_FALSE(passes_on(4 * flow.deadline));
+    EXPECT_FALSE(passes_on(0s));
+    command(flow, ++serial);
     run_for(flow.deadline);
-    expect_known_issue(commands, {.right = testing::IsEmpty(), .at_worst = testing::SizeIs(1)});
+    EXPECT_THAT(commands, IsEmpty());
+    at_device.hop_keys = {old_key, new_key};
+    command(flow, ++serial);
+    run_for(flow.deadline);
+    EXPECT_THAT(commands, ElementsAre(numbered(serial)));
+    EXPECT_GT(gateway.proofs.back().sent_after, now - 2s);
+}
+
+TEST_F(LyingRelay, LimitWithThePresentHopKeyMakesACommandLateByLessThanAStep) {
+    int late = 0;
+    for (int each = 0; each < 10; ++each) late += passes_on(2 * flow.deadline) ? 1 : 0;
+    expect_known_issue(late, {.right = testing::Eq(0), .at_worst = testing::Le(10)});
 }
 
 }  // namespace

@@ -6,7 +6,6 @@
 #include "punctual/mesh/manage/member.hpp"
 #include "punctual/mesh/manage/plan_codec.hpp"
 #include "punctual/wire/core_fields.hpp"
-#include "support/known_issue.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -95,8 +94,26 @@ TEST_F(AfterARevocation, ADeviceThatRestartsAndIsToldAnOldTimeRefusesARecording)
     EXPECT_FALSE(believes_the_thief(NetworkTime{10s}));
 }
 
-TEST_F(AfterARevocation, KnownIssueADeviceThatNoNewKeyReachesTrustsTheOldOneADayLater) {
-    expect_known_issue(takes_a_forged_deadline(old_key, now + 24h), {.right = false, .at_worst = true});
+TEST_F(AfterARevocation, ADeviceThatNoNewKeyReachesOpensNoLaterCommand) {
+    const auto occasions = [&](Address node, const Key& key) {
+        HopGuard guard(node, HopGuard::draw_origin(number(node)), config.hardware.clock_ppm);
+        guard.use_keys(key, {});
+        return Occasions{ClockMapping{}, number(epoch), guard.key_marks()};
+    };
+    const Occasion sealed = occasions(Address{1}, new_key).of_command(now);
+    EXPECT_EQ(std::ranges::count(occasions(valve, old_key).of_arrived_command(now), sealed), 0);
+    EXPECT_EQ(std::ranges::count(occasions(valve, new_key).of_arrived_command(now), sealed), 1);
+}
+
+// Commands from before the new key would otherwise fit again.
+TEST_F(AfterARevocation, ADeviceThatNoNewKeyReachesNoticesThatItsTimeIsHeldBack) {
+    Member member(config, device_key, epoch, first_challenge);
+    const ClockMapping slowest{now, NetworkTime{10s}, 1 - 2e-6 * config.hardware.clock_ppm};
+    for (Duration later = 0h; later <= 24h; later += 1h) ASSERT_TRUE(member.follow_time(now + later, slowest));
+    const ClockMapping held_back{now + 24h, slowest.to_network(now + 24h), 0.9};
+    Duration later = 24h;
+    while (later < 25h && member.follow_time(now + later, held_back)) later += 100ms;
+    EXPECT_LT(later, 24h + 5s);
 }
 
 }  // namespace

@@ -26,7 +26,7 @@ protected:
     Sink sink{plant_key, log, drops};
 };
 
-TEST_F(ChangedLists, ASensorIsHeardWithItsFormerDeadlineUntilItHasTheNewOne) {
+TEST_F(ChangedLists, ASensorIsHeardWithItsFormerDeadlineEvenAfterItHasHadTheNewOne) {
     FlowSpec changed = sensor_flow;
     changed.deadline *= 2;
     Directory directory = directory_of({changed});
@@ -35,7 +35,7 @@ TEST_F(ChangedLists, ASensorIsHeardWithItsFormerDeadlineUntilItHasTheNewOne) {
     EXPECT_EQ(take(reading(sensor_flow, 1)), start);
     EXPECT_EQ(sink.expected_tag(reading(sensor_flow, 2)), reading(sensor_flow, 2).tag);
     EXPECT_EQ(take(reading(changed, 2)), start);
-    EXPECT_FALSE(take(reading(sensor_flow, 3)));
+    EXPECT_EQ(take(reading(sensor_flow, 3)), start);
 }
 
 class ChangedUnits : public ChangedLists {

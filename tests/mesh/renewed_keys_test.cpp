@@ -3,7 +3,6 @@
 #include "mesh/fakes.hpp"
 #include "punctual/mesh/ends/own_keys.hpp"
 #include "punctual/mesh/ends/sink.hpp"
-#include "support/known_issue.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -57,24 +56,63 @@ TEST_F(RenewedKeys, GiveAForgerOnlySoManyGuesses) {
     EXPECT_EQ(deliver({plant_key, plant_key}), 2);
 }
 
-TEST_F(RenewedKeys, KnownIssueLetSeveralMergedTagsFitOneFrame) {
+/// Counts the tags that a forged frame is held against.
+struct CountedGuesses final : TagJudge {
+    explicit CountedGuesses(Sink& judge) : sink(judge) {}
+    std::optional<Tag> expected_tag(const Message& reading) override { return sink.expected_tag(reading); }
+    std::optional<Tag> other_tag(const Message& reading) override { return sink.other_tag(reading); }
+    bool may_guess(Instant now) override { return sink.may_guess(now) && ++guesses > 0; }
+
+    Sink& sink;
+    std::int64_t guesses = 0;
+};
+
+TEST_F(RenewedKeys, LeaveAForgerOneSuccessInThreeDaysHoweverOftenTheyAreRenewed) {
     next_stage();
-    constexpr int readings = 4;
-    int fitting = 0;
-    for (int choice = 0; choice < 1 << readings; ++choice) {
-        MessageList list;
-        for (int each = 0; each < readings; ++each) {
-            Message& forged = list.messages.emplace_back(make_message(
-                Kind::reading, sensor_flow, 1 + each, numbered(1), start + sensor_flow.deadline, MessageKey(Key{9})));
-            forged.merged = true;
-            forged.tag = 0;
-            list.merged_tag ^= ((choice >> each & 1) != 0 ? sink.other_tag(forged) : sink.expected_tag(forged)).value();
-        }
-        objections.part_tags(start, 0, device_address, list);
-        fitting += list.messages.empty() ? 0 : 1;
+    CountedGuesses judge(sink);
+    Objections counted(judge, drops);
+    MessageList forged;
+    while (forged.messages.size() < 7) {
+        forged.messages.push_back(
+            make_message(Kind::reading, sensor_flow, ++serial, numbered(1), start, MessageKey(Key{9})));
+        forged.messages.back().merged = true;
     }
-    ASSERT_GT(fitting, 0);
-    expect_known_issue(fitting, {.right = testing::Eq(1), .at_worst = testing::Le(1 << readings)});
+    constexpr Duration counted_time = 4s;
+    for (Duration time = -2s; time < counted_time; time += 2ms) {
+        if (time == 0s) judge.guesses = 0;
+        for (int stage = 0; stage < 4 && time % 1s == 0s; ++stage) next_stage();
+        MessageList list = forged;
+        counted.part_tags(start + time, 0, device_address, list);
+        ASSERT_TRUE(list.messages.empty());
+        ++judge.guesses;
+    }
+    EXPECT_GT(judge.guesses, counted_time / 1ms);
+    EXPECT_LE(judge.guesses * (72h / counted_time), std::int64_t{1} << 32);
+}
+
+TEST_F(RenewedKeys, AFloodOfForgeriesIsTriedUnderOneKeyAndDeadlineUntilItEnds) {
+    FlowSpec changed = sensor_flow;
+    changed.deadline *= 2;
+    Directory lists = directory_of({changed});
+    lists.past.deadlines.push_back({sensor_flow.id, sensor_flow.deadline});
+    sink.set_directory(lists);
+    next_stage();
+    Instant now = start;
+    const auto takes = [&](const FlowSpec& flow, const Key& key) {
+        return sink.on_message(now, make_message(Kind::reading, flow, ++serial, numbered(1), now + sensor_flow.deadline,
+                                                 MessageKey(derive_keys(key, device_address, 0).device)));
+    };
+    for (; now < start + 3s; now += 500us) ASSERT_FALSE(takes(changed, Key{9}));
+    // After a run of noise, the first that fits is not believed.
+    const auto fits = [&](const FlowSpec& flow, const Key& key) {
+        takes(flow, key);
+        return takes(flow, key);
+    };
+    EXPECT_FALSE(fits(changed, plant_key));
+    EXPECT_FALSE(fits(sensor_flow, next_plant_key));
+    EXPECT_TRUE(fits(sensor_flow, plant_key));
+    now += 5s;
+    EXPECT_TRUE(fits(changed, next_plant_key));
 }
 
 TEST(FormerKey, EndsSoonAfterAGatewayHasUsedTheNewOne) {

@@ -95,6 +95,7 @@ TEST_F(BusyGateway, MakesFewFlowsSpareAndReleasesThemAtOnce) {
 
 struct RecordingCarrier final : Carrier {
     void set_flow(Instant /*now*/, const FlowSpec& /*flow*/, bool /*open*/) override {}
+    [[nodiscard]] Occasions occasions() const override { return dates; }
     void submit(Instant /*now*/, const Message& message) override { last = message; }
     std::optional<PathReport> assess(Instant /*now*/, const FlowSpec& /*flow*/, const Offered& offered) override {
         return PathReport{.verdict = offered.rank > level ? Verdict::shed : Verdict::fits};
@@ -111,6 +112,7 @@ struct RecordingCarrier final : Carrier {
     [[nodiscard]] Instant next_wakeup() const override { return never; }
 
     Message last;
+    Occasions dates;
     FlowRank level = last_rank;
 };
 
@@ -177,6 +179,7 @@ TEST_F(Proofs, ARegionsFirstReportsAreSpreadAndARestartedDevicesIsPrompt) {
 }
 
 TEST_F(Proofs, HeartbeatsAreBareUnlessARelayWouldTakeThemForCopies) {
+    carrier.dates.time.emplace();
     for (const Duration gap : {100ms, 300ms, 700ms, 1350ms}) {
         Reporter reporter = make_reporter();
         reporter.send(start, 0, PathReport{});

@@ -1,9 +1,9 @@
-// Forged acknowledgements and jamming.
+// Forged acknowledgements and beacons, and jamming.
 
 #include <set>
 
+#include "punctual/mesh/join/join_frames.hpp"
 #include "stories/story.hpp"
-#include "support/known_issue.hpp"
 
 namespace punctual {
 namespace {
@@ -30,10 +30,73 @@ protected:
 
 TEST_F(ShortFade, CostsNoReading) { EXPECT_EQ(arrived_of_those_sent_in_it(), 1); }
 
-TEST_F(ShortFade, KnownIssueCostsReadingsIfBareAcknowledgementsAreForged) {
+TEST_F(ShortFade, CostsNoReadingIfBareAcknowledgementsAreForged) {
     forged = true;
-    const double share = arrived_of_those_sent_in_it();
-    expect_known_issue(share, {.right = testing::Eq(1), .at_worst = testing::Eq(0)});
+    EXPECT_EQ(arrived_of_those_sent_in_it(), 1);
+}
+
+/// Every few seconds a node misses a frame with messages, whose sender takes another frame's acknowledgement.
+class AnothersAcknowledgement : public Story {
+protected:
+    void on_hop(TrueTime now, RadioPlace place, Address /*to*/, const mesh::Message& message) override {
+        if (now >= next && message.has_deadline() && place.device == senders[lost % senders.size()])
+            unheard = trial.plant.directory.devices[place.device].address;
+    }
+    bool on_frame(TrueTime now, RadioPlace /*place*/, Reception& reception) override {
+        if (reception.frame.source != unheard) return true;
+        unheard.reset();
+        next = now + 20s;
+        ++lost;
+        return false;
+    }
+
+    std::vector<std::size_t> senders;
+    TrueTime next{30s};
+    std::optional<Address> unheard;
+    std::size_t lost = 0;
+};
+
+TEST_F(AnothersAcknowledgement, CostsNoReadingThatHasTimeForTwoMoreFrames) {
+    two_gateways();
+    const std::size_t relay = repeater(1, 0);
+    const FlowId sensor = flow(2, 0, {.period = 100ms, .deadline = 1s, .q = 0.9});
+    senders = {relay, device_of(sensor)};
+    begin(103s);
+    end();
+    ASSERT_EQ(lost, 4);
+    EXPECT_EQ(arrived(sensor, 29s, 100s), 1);
+}
+
+/// A revoked device still has the join key. It makes up an epoch, and offers it in the name of a gateway.
+class ForgedEpoch : public Story {
+protected:
+    void forge(Duration from, Duration until) {
+        sim::Simulation& simulation = run().simulation();
+        const mesh::Timing timing(trial.plant.radio.hardware);
+        const mesh::JoinCodec codec(simulation.device(device_of(sensor)).join_key(), timing);
+        sim::Station& victim = simulation.station(device_of(sensor));
+        for (Duration at = from; at < until; at += 3 * timing.cycle()) {
+            run_until(at);
+            const mesh::NetworkTime time{at - from + 100'000 * timing.cycle()};
+            Reception reception{.frame = {trial.plant.directory.devices[0].address, broadcast}, .rssi_dbm = -50};
+            reception.started_at = victim.now() - 1ms;
+            codec.seal(mesh::Beacon{mesh::Epoch{5}, mesh::plant_size(3), time, mesh::stamp_at(time, timing), 0},
+                       reception.frame);
+            victim.on_frame(0, reception);
+        }
+    }
+
+    FlowId sensor{};
+};
+
+TEST_F(ForgedEpoch, KeepsNoDeviceOffItsPlanOnceAFadeIsOver) {
+    two_gateways();
+    sensor = flow(1, 0, reading);
+    happens(30s, 5s, event::Obstruct{{device_of(sensor)}, 100});
+    begin(63s);
+    forge(25s, 62s);
+    end();
+    EXPECT_GT(arrived(sensor, 38s, 60s), 0.98);
 }
 
 class JammedGateways : public Story {

@@ -9,6 +9,7 @@
 #include "punctual/core/grant.hpp"
 #include "punctual/core/plant_keys.hpp"
 #include "punctual/mesh/forward/rank.hpp"
+#include "punctual/mesh/frame/occasions.hpp"
 #include "punctual/mesh/link/blocks.hpp"
 
 namespace punctual::mesh {
@@ -54,6 +55,8 @@ public:
     virtual void set_keys(const KeyPair& /*keys*/) {}
     /// Sends the gateways something that is sealed with the device's key. It may be lost.
     virtual void show_key(Instant /*now*/) {}
+    /// What the seals of proofs and commands are tied to just now.
+    [[nodiscard]] virtual Occasions occasions() const { return {}; }
     /// A reading, receipt or proof that starts here. There may be no way for it yet.
     virtual void submit(Instant now, const Message& message) = 0;
     /// The way up for a flow, or nothing while there is none: the flow then sends no reports or heartbeats, and asks

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "punctual/mesh/carrier.hpp"
+#include "punctual/mesh/ends/guess_ration.hpp"
 #include "punctual/mesh/ends/valve.hpp"
 
 namespace punctual {
@@ -130,7 +131,7 @@ private:
     void on_command(Instant now, const Message& command) override {
         const auto valve = valves_.find(command.flow);
         if (valve == valves_.end() || !valve->second.open) return drops_.on_drop(command.flow, DropReason::no_route);
-        valve->second.end.on_command(now, command, meaning_(command.flow));
+        valve->second.end.on_command(now, command, meaning_(command.flow), guesses_);
     }
 
     bool on_grant(Instant now, const Grant& grant) override {
@@ -180,6 +181,7 @@ private:
     std::function<std::string(FlowId)> flow_name_;
     std::function<Meaning(FlowId)> meaning_;
     Random random_;
+    GuessRation guesses_ = guesses_at_a_device;
     Instant last_heard_ = Instant::min();
     BootCounter& flash_;
     DropSink& drops_;

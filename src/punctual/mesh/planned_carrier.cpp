@@ -18,6 +18,7 @@ public:
     void set_keys(const KeyPair& keys) override {
         keys_ = keys;
         if (member_) member_->set_keys(keys);
+        if (former_member_) former_member_->set_keys(keys);
     }
     void show_key(Instant now) override {
         if (member_) member_->show_key(now);
@@ -35,6 +36,7 @@ public:
     [[nodiscard]] std::size_t queued() const override { return data().queued(); }
 
     void on_wakeup(Instant now) override {
+        follow_epoch(now);
         if (member_ && member_->gives_up_plan(data())) data().abandon(now);
         const auto measure = [&] { return joining().survey(now).front(); };
         while (now >= member_due()) {
@@ -64,6 +66,28 @@ private:
         if (member().begin_first_survey(now)) joining().survey_late(now);
     }
 
+    void set_member_aside() {
+        if (member_ && member_->epoch() == planned_in_) former_member_ = std::move(member_);
+    }
+
+    void follow_epoch(Instant now) {
+        const std::optional<SharedTime>& time = joining().time();
+        if (!time) return;
+        if (former_member_ && former_member_->epoch() == time->epoch) {
+            member_ = std::move(former_member_);
+            if (std::optional<Assignment> assignment = member_->resume()) data().adopt(now, std::move(*assignment));
+            data().expect(member_->expected_neighbours());
+        }
+        if (!has_member()) return set_member_aside();
+        if (!member_->follow_time(now, time->mapping)) {
+            member_.reset();
+            data().abandon(now);
+        } else if (data().active() != nullptr) {
+            planned_in_ = time->epoch;
+            former_member_.reset();
+        }
+    }
+
     void plead(Instant now) {
         if (member().defers_plea(now, situation(), joining().search_gap(now))) return;
         const auto heard_since = [&](Instant since) { return joining().ways_up(now, since); };
@@ -78,8 +102,9 @@ private:
     [[nodiscard]] bool has_member() const { return member_ && member_->epoch() == joining().time()->epoch; }
     Member& member() {
         if (!has_member()) {
-            member_.emplace(config_, keys_.sealing, joining().time()->epoch,
-                            static_cast<Challenge>(challenges_.bits()));
+            set_member_aside();
+            member_ = std::make_unique<Member>(config_, keys_.sealing, joining().time()->epoch,
+                                               static_cast<Challenge>(challenges_.bits()));
             member_->set_keys(keys_);
         }
         return *member_;
@@ -99,7 +124,10 @@ private:
     KeyPair keys_;
     CarrierListener& listener_;
     Random challenges_;
-    std::optional<Member> member_;  ///< Each epoch has its own.
+    std::unique_ptr<Member> member_;  ///< Each epoch has its own.
+    /// That of `planned_in_`. Anyone with the join key can make up an epoch, so it is kept until another gives a plan.
+    std::unique_ptr<Member> former_member_;
+    std::optional<Epoch> planned_in_;
 };
 
 }  // namespace

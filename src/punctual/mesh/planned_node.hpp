@@ -24,6 +24,10 @@ public:
         joining_.on_energy(now, radio, channel, dbm);
     }
     void submit(Instant now, const Message& message) override { data_.submit(now, message); }
+    [[nodiscard]] Occasions occasions() const override {
+        const std::optional<SharedTime>& time = joining_.time();
+        return time ? Occasions{time->mapping, number(time->epoch), data_.key_marks()} : Occasions{};
+    }
 
 protected:
     /// `ends` are the data plane's last arguments.

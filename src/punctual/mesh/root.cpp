@@ -31,8 +31,9 @@ public:
     Logic(Instant now, const RootConfig& config, const std::vector<Radio*>& radios, BootCounter& boot_counter,
           RootListener& listener, DropSink& drops)
         : blocks_(boot_counter),
-          sink_(config.plant_key, listener, drops,
-                [this](Instant at, const Grant& held) { grants_.on_held(at, held); }),
+          sink_(
+              config.plant_key, listener, drops, [this](Instant at, const Grant& held) { grants_.on_held(at, held); },
+              [this] { return carrier_->occasions(); }),
           listener_(listener),
           drops_(drops),
           clock_ppm_(config.station.hardware.clock_ppm),
@@ -62,9 +63,9 @@ public:
         // Clients of 0.3.0 state none.
         const Label& packed = payload.label.meaning != Meaning::unstated ? payload.label : flow->label;
         const Label label{sink_.original(id, packed.meaning)};
-        Message command =
-            make_message(spare ? Kind::spare_command : Kind::command, flow->spec, serial, {payload, label}, now + life,
-                         flow->key, false, handling.in_doubt && handling.cut_off);
+        Message command = make_message(
+            spare ? Kind::spare_command : Kind::command, flow->spec, serial, {payload, label}, now + life, flow->key,
+            false, handling.in_doubt && handling.cut_off, carrier_->occasions().of_command(now + life));
         command.whole_serial = handling.in_doubt;
         command.unanswered = handling.in_doubt && !handling.answers;
         // A flow on trial gets air, but after the promised ones of its priority.

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "punctual/mesh/ends/node_keys.hpp"
+#include "punctual/mesh/frame/occasions.hpp"
 #include "punctual/mesh/link/blocks.hpp"
 #include "punctual/mesh/link/objections.hpp"
 #include "punctual/mesh/root.hpp"
@@ -75,6 +76,8 @@ public:
     /// The controller's latest word on a flow, in either direction. This is only news: `carry` says when to send it.
     virtual void set_grant(const Grant& grant) = 0;
 
+    /// What the seals of proofs and commands are tied to just now.
+    [[nodiscard]] virtual Occasions occasions() const { return {}; }
     /// A command of a listed flow. There may be no way for it.
     virtual void submit(Instant now, const Message& command) = 0;
     /// Takes a grant to the device from which a message of its flow has just come, which may not be listed. It should

@@ -23,6 +23,9 @@ public:
     /// Gives it a file with the values and units of these lists, which it keeps whatever the plant is given later.
     void give_values(std::shared_ptr<const Directory> lists);
 
+    /// As a thief would read it out.
+    [[nodiscard]] Key join_key() const { return derive_keys(world().plant_key, entry().address, 0).frame; }
+
 private:
     KeyPair own_keys();
     Meaning meaning(FlowId flow);

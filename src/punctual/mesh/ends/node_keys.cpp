@@ -5,13 +5,6 @@
 #include "punctual/core/lineage.hpp"
 
 namespace punctual::mesh {
-namespace {
-
-/// For one renewal. A wrong guess fits a 32-bit tag once in 2^32, so these give a forger what two minutes of frames do.
-/// Once they are spent, a merged frame in which a device has just changed its key is lost.
-constexpr std::uint32_t most_guesses = 1 << 16;
-
-}  // namespace
 
 void NodeKeys::set_directory(const Directory& directory) {
     hardware_.clear();
@@ -25,9 +18,7 @@ void NodeKeys::set_directory(const Directory& directory) {
 }
 
 void NodeKeys::set(const PlantKeys& keys) {
-    if (std::exchange(plant_, keys).next == keys.next) return;
-    renewed_.clear();
-    guesses_ = 0;
+    if (std::exchange(plant_, keys).next != keys.next) renewed_.clear();
 }
 
 std::optional<KeyPair> NodeKeys::of(Address node) const {
@@ -48,12 +39,6 @@ Key NodeKeys::secret_of(Address gateway) const {
 
 void NodeKeys::on_heard(Address device, bool other) {
     if (plant_.next && other != seals_with_next()) renewed_.insert(device);
-}
-
-bool NodeKeys::spend_guess() {
-    if (guesses_ == most_guesses) return false;
-    ++guesses_;
-    return true;
 }
 
 }  // namespace punctual::mesh

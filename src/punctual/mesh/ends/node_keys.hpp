@@ -29,8 +29,6 @@ public:
     void on_heard(Address device, bool other);
     [[nodiscard]] bool uses_other(Address device) const { return !seals_with_next() && renewed_.contains(device); }
     [[nodiscard]] std::vector<Address> renewed() const { return {renewed_.begin(), renewed_.end()}; }
-    /// As `TagJudge::may_guess`.
-    bool spend_guess();
 
 private:
     [[nodiscard]] bool seals_with_next() const { return plant_.stage == PlantKeys::Stage::switched; }
@@ -41,7 +39,6 @@ private:
     std::map<Address, std::string> names_in_keys_;
     std::set<Address> gateways_;
     std::set<Address> renewed_;
-    std::uint32_t guesses_ = 0;
 };
 
 }  // namespace punctual::mesh

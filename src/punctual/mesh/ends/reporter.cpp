@@ -24,8 +24,9 @@ constexpr Duration first_report_spread = 4s;
 constexpr Duration second_report_spread = 20s;
 /// A relay merges a bare heartbeat's tag if it passed the flow on within this time. That must not span a restart.
 constexpr Duration time_before_bare = 5s;
-/// For so long after a proof was sent, relays take an equal one for its copy.
-constexpr Duration copy_memory = notice_life + late_life;
+/// Relays would take a second bare heartbeat of one step for a copy.
+constexpr Duration bare_gap = 625ms;
+static_assert(bare_gap > Occasions::most_gain);
 constexpr Duration shed_silence = 5s;
 constexpr Duration shortest_report_gap = 200ms;
 
@@ -140,14 +141,14 @@ Duration Reporter::draw_report_gap() {
                                               : random_.between(longest_report_gap * 3 / 4, longest_report_gap);
 }
 
-std::uint8_t Reporter::take_beat(Instant now, bool is_heartbeat) {
+std::uint8_t Reporter::take_beat(Instant now, const Occasions& occasions, bool is_heartbeat) {
     constexpr int bare_beats = ProofBody::bare_beats;
-    if (is_heartbeat && now - time_before_bare >= first_reported_at_ && now >= bare_at_ + copy_memory / bare_beats) {
+    if (is_heartbeat && now - time_before_bare >= first_reported_at_ && now >= bare_at_ + bare_gap) {
         bare_at_ = now;
-        return ++bare_beat_ % bare_beats;
+        return occasions.beat_at(now);
     }
-    beat_ = (beat_ + 1) % (ProofBody::beats - bare_beats);
-    return bare_beats + beat_;
+    count_ = 1 + count_ % (ProofBody::beats / bare_beats - 1);
+    return count_ * bare_beats + occasions.beat_at(now);
 }
 
 void Reporter::tell_of_gap(Instant now, Serial serial, Duration gap) {
@@ -160,8 +161,12 @@ void Reporter::tell_of_gap(Instant now, Serial serial, Duration gap) {
 
 void Reporter::submit(Instant now, Serial next_serial, ProofBody body, Haste haste) {
     sent_at_ = now;
-    body.beat = take_beat(now, body.is_heartbeat());
-    Message proof = make_message(Kind::proof, flow_, next_serial, encode(body, next_serial), now + notice_life, key_);
+    const Occasions occasions = carrier_.occasions();
+    body.beat = take_beat(now, occasions, body.is_heartbeat());
+    const Payload payload = encode(body, next_serial);
+    const Instant expires = now + notice_life;
+    Message proof = make_message(Kind::proof, flow_, next_serial, payload, expires, key_, false, false,
+                                 occasions.of_proof(view(payload), expires));
     proof.urgent = haste.urgent;
     proof.life = haste.close_clocks ? Life::to_256_ms : Life::any;
     carrier_.submit(now, proof);

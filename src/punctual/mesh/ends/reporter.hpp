@@ -72,7 +72,7 @@ public:
 private:
     /// Until the next routine report.
     Duration draw_report_gap();
-    std::uint8_t take_beat(Instant now, bool is_heartbeat);
+    std::uint8_t take_beat(Instant now, const Occasions& occasions, bool is_heartbeat);
     void submit(Instant now, Serial next_serial, ProofBody body, Haste haste);
 
     struct Window {
@@ -99,8 +99,7 @@ private:
     bool routine_ = false;
     Meaning meaning_ = Meaning::bare_float;
     Verdict told_verdict_ = Verdict::fits;
-    std::uint8_t beat_ = 0;
-    std::uint8_t bare_beat_ = 0;
+    std::uint8_t count_ = 0;  ///< Tells apart the proofs of one step that are not bare.
     Instant bare_at_ = Instant::min();
 };
 

@@ -147,31 +147,57 @@ bool Sink::believe(KeyDoubt& doubt, FlowId flow, const Contents& contents, std::
     return true;
 }
 
-Sink::Terms Sink::match_terms(Instant now, const Flow& flow, const Message& message) {
+std::vector<Sink::Sealing> Sink::sealings(const Flow& flow, const Changes* changes) const {
+    std::vector<Sealing> all;
+    const bool uses_other = flow.other_key && keys_.uses_other(flow.spec.device);
+    const auto add = [&](const Terms& terms) {
+        all.push_back({terms, uses_other});
+        if (flow.other_key) all.push_back({terms, !uses_other});
+    };
+    if (changes == nullptr) {
+        add(terms_of(flow.spec, flow.label.meaning));
+        return all;
+    }
+    for (const Duration deadline : changes->deadlines) {
+        for (const Meaning meaning : changes->meanings) add({deadline, meaning});
+    }
+    // Wrong terms give noise, which would fit in the end if they were tried on every message.
+    std::ranges::stable_partition(all, [&](const Sealing& each) { return each.terms == changes->likeliest; });
+    return all;
+}
+
+Sink::Sealing Sink::match(Instant now, const Flow& flow, const Message& message) {
     const Terms in_force = terms_of(flow.spec, flow.label.meaning);
     const auto found = changes_.find(message.flow);
-    if (found == changes_.end() || message.kind == Kind::proof) return in_force;
-    Changes& changes = found->second;
-    const auto fits = [&](const Terms& terms) {
-        const FlowSpec spec = with_deadline(flow.spec, terms.deadline);
-        const auto opens = [&](const MessageKey* key) {
-            return key != nullptr && serial_of(now, spec, message, key->open(message, spec, terms.meaning));
-        };
-        return opens(&flow.key) || opens(flow.other_key.get());
-    };
-    // Wrong terms give noise, which would fit in the end if they were tried on every message.
-    for (const bool likeliest : {true, false}) {
-        for (const Duration deadline : changes.deadlines) {
-            for (const Meaning meaning : changes.meanings) {
-                const Terms terms{deadline, meaning};
-                if ((terms == changes.likeliest) != likeliest || !fits(terms)) continue;
-                if (deadline == in_force.deadline) changes.deadlines.resize(1);
-                changes.next_likeliest = in_force;
-                return changes.likeliest = terms;
-            }
+    Changes* changes = found != changes_.end() && message.kind != Kind::proof ? &found->second : nullptr;
+    if (changes == nullptr && !flow.other_key) return {in_force};
+    const std::vector<Sealing> all = sealings(flow, changes);
+    for (const Sealing& sealing : all) {
+        const auto& [terms, has_other_key] = sealing;
+        if (&sealing != &all.front()) {
+            if (!guesses_.allows_another(now)) return all.front();
+            guesses_.on_wrong(now, tries_a_message);
         }
+        const FlowSpec spec = with_deadline(flow.spec, terms.deadline);
+        const MessageKey& key = has_other_key ? *flow.other_key : flow.key;
+        if (!serial_of(now, spec, message, key.open(message, spec, terms.meaning))) continue;
+        if (changes == nullptr) return sealing;
+        changes->next_likeliest = in_force;
+        changes->likeliest = terms;
+        return sealing;
     }
-    return in_force;
+    return {in_force};
+}
+
+bool Sink::may_guess(Instant now) {
+    if (!guesses_.allows_another(now)) return false;
+    guesses_.on_wrong(now);
+    return true;
+}
+
+Message Sink::with_occasion(Message proof) const {
+    proof.occasion = occasions_().of_proof(view(proof.payload), proof.expires);
+    return proof;
 }
 
 std::optional<Serial> Sink::serial_of(Instant now, const FlowSpec& spec, const Message& message,
@@ -185,22 +211,22 @@ std::optional<Serial> Sink::serial_of(Instant now, const FlowSpec& spec, const M
     return windows_[number(message.flow)].find(message, contents, spec, sent_after(now, spec, message));
 }
 
+bool Sink::take(Instant now, const Flow& flow, const Message& message) {
+    const auto [terms, has_other_key] = match(now, flow, message);
+    const FlowSpec spec = with_deadline(flow.spec, terms.deadline);
+    Contents contents = (has_other_key ? *flow.other_key : flow.key).open(message, spec, terms.meaning);
+    const bool is_current = original(spec.id, terms.meaning) == original(spec.id, flow.label.meaning);
+    contents.payload.label = is_current ? flow.label : Label{.meaning = terms.meaning, .outdated = true};
+    const bool taken = message.kind == Kind::proof ? take_proof(now, spec, message, contents)
+                                                   : take_payload(now, spec, message, contents);
+    taken ? keys_.on_heard(spec.device, has_other_key) : guesses_.on_wrong(now, tries_a_message);
+    return taken;
+}
+
 bool Sink::on_message(Instant now, const Message& message) {
-    const Flow* flow = message.kind == Kind::proof ? find_known(message.flow) : find(message.flow);
-    if (flow != nullptr) {
-        const auto [deadline, meaning] = match_terms(now, *flow, message);
-        const FlowSpec spec = with_deadline(flow->spec, deadline);
-        const bool has_other_key =
-            flow->other_key && serial_of(now, spec, message, flow->other_key->open(message, spec, meaning));
-        Contents contents = (has_other_key ? *flow->other_key : flow->key).open(message, spec, meaning);
-        const bool is_current = original(spec.id, meaning) == original(spec.id, flow->label.meaning);
-        contents.payload.label = is_current ? flow->label : Label{.meaning = meaning, .outdated = true};
-        const auto take = message.kind == Kind::proof ? &Sink::take_proof : &Sink::take_payload;
-        if ((this->*take)(now, spec, message, contents)) {
-            keys_.on_heard(flow->spec.device, has_other_key);
-            return true;
-        }
-    }
+    const bool is_proof = message.kind == Kind::proof;
+    const Flow* flow = is_proof ? find_known(message.flow) : find(message.flow);
+    if (flow != nullptr && take(now, *flow, is_proof ? with_occasion(message) : message)) return true;
     drops_.on_drop(message.flow, DropReason::bad_tag);
     return false;
 }
@@ -224,7 +250,8 @@ std::optional<Tag> Sink::tag_for(const Message& reading, bool likeliest) {
     const FlowSpec spec = with_deadline(flow->spec, terms.deadline);
     const Instant sent = reading.expires - life_of(reading.kind, spec);
     const std::optional<Serial> serial = windows_[number(reading.flow)].guess(reading, sent);
-    return serial && key != nullptr ? std::optional(key->tag_for(reading, spec, *serial, terms.meaning)) : std::nullopt;
+    if (!serial || key == nullptr) return std::nullopt;
+    return key->tag_for(reading.kind == Kind::proof ? with_occasion(reading) : reading, spec, *serial, terms.meaning);
 }
 
 bool Sink::take_proof(Instant now, const FlowSpec& spec, const Message& message, const Contents& contents) {

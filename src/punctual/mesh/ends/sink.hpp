@@ -8,9 +8,11 @@
 
 #include "punctual/core/fillings.hpp"
 #include "punctual/core/flow_labels.hpp"
+#include "punctual/mesh/ends/guess_ration.hpp"
 #include "punctual/mesh/ends/key_doubt.hpp"
 #include "punctual/mesh/ends/node_keys.hpp"
 #include "punctual/mesh/ends/serial_window.hpp"
+#include "punctual/mesh/frame/occasions.hpp"
 #include "punctual/mesh/frame/proof_body.hpp"
 #include "punctual/mesh/link/objections.hpp"
 #include "punctual/mesh/root.hpp"
@@ -31,8 +33,14 @@ public:
     /// Is told which grant a sensor holds, with each of its reports.
     using OnHeld = std::function<void(Instant now, const Grant& held)>;
 
-    Sink(const Key& key, RootListener& listener, DropSink& drops, OnHeld on_held = {})
-        : keys_(key), listener_(listener), drops_(drops), on_held_(std::move(on_held)) {}
+    Sink(
+        const Key& key, RootListener& listener, DropSink& drops, OnHeld on_held = {},
+        std::function<Occasions()> occasions = [] { return Occasions{}; })
+        : keys_(key),
+          listener_(listener),
+          drops_(drops),
+          on_held_(std::move(on_held)),
+          occasions_(std::move(occasions)) {}
 
     void set_directory(const Directory& directory);
     void set_keys(const PlantKeys& keys);
@@ -43,7 +51,7 @@ public:
     bool on_message(Instant now, const Message& message);
     std::optional<Tag> expected_tag(const Message& reading) override;
     std::optional<Tag> other_tag(const Message& reading) override;
-    bool may_guess() override { return keys_.spend_guess(); }
+    bool may_guess(Instant now) override;
 
     [[nodiscard]] const Flow* find(FlowId flow);
     /// As `Fillings::original`.
@@ -61,9 +69,14 @@ private:
         bool operator==(const Terms&) const = default;
     };
 
+    struct Sealing {
+        Terms terms;
+        bool has_other_key = false;
+    };
+
     /// Of a flow whose terms have changed, so that its device's file may have any of several.
     struct Changes {
-        /// The one in force, and then those that a sensor may still have, until it is heard with the one in force.
+        /// The one in force, and then those that a sensor's file may have.
         std::vector<Duration> deadlines;
         std::vector<Meaning> meanings;  ///< The one in force, and then the device's own and the latest others.
         Terms likeliest;                ///< Those with which it was last heard.
@@ -102,8 +115,12 @@ private:
     [[nodiscard]] Terms terms_of(const FlowSpec& spec, Meaning meaning) const;
     /// Makes sure that a listed flow's messages are tried with this meaning, which the lists need not know.
     void expect_meaning(FlowId flow, Meaning meaning);
-    /// The terms that the message was sealed with, if its flow has had them. Otherwise those in force.
-    Terms match_terms(Instant now, const Flow& flow, const Message& message);
+    /// All that a message of the flow may have, the likeliest first.
+    [[nodiscard]] std::vector<Sealing> sealings(const Flow& flow, const Changes* changes) const;
+    /// How the message was sealed. If nothing that may be tried fits it, the result does not either.
+    Sealing match(Instant now, const Flow& flow, const Message& message);
+    [[nodiscard]] Message with_occasion(Message proof) const;
+    bool take(Instant now, const Flow& flow, const Message& message);
     void take_sibling(Instant now, const ProofBody::Sibling& sibling, const Listing& signer, Proof proof);
     bool take_proof(Instant now, const FlowSpec& spec, const Message& message, const Contents& contents);
     bool take_payload(Instant now, const FlowSpec& spec, const Message& message, const Contents& contents);
@@ -116,6 +133,8 @@ private:
     RootListener& listener_;
     DropSink& drops_;
     OnHeld on_held_;
+    std::function<Occasions()> occasions_;
+    GuessRation guesses_ = guesses_at_a_gateway;
     std::vector<std::optional<Listing>> flows_;  ///< By flow number.
     std::vector<SerialWindow> windows_;          ///< Likewise.
 };

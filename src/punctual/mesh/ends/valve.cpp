@@ -64,11 +64,28 @@ void Valve::arm_watchdog(Instant now) {
     watchdog_at_ = now + patience();
 }
 
-Contents Valve::open(const Message& command, Meaning meaning) const {
-    Contents contents = context_.key.open(command, flow_, meaning);
-    if (contents.is_of(command.serial) || context_.keys == nullptr) return contents;
+bool Valve::open_with(const MessageKey& key, Instant now, Message& command, Meaning meaning, GuessRation& guesses) {
+    for (const Occasion occasion : context_.carrier.occasions().of_arrived_command(command.expires)) {
+        for (const bool unvouched : {false, true}) {
+            if (unvouched && !command.whole_serial) continue;
+            command.occasion = occasion;
+            command.unvouched = unvouched;
+            if (const Contents contents = key.open(command, flow_, meaning); contents.is_of(command.serial)) {
+                command.payload.assign(contents.payload.begin(), contents.payload.end());
+                return true;
+            }
+            guesses.on_wrong(now);
+            if (!guesses.allows_another(now)) return false;
+        }
+    }
+    return false;
+}
+
+bool Valve::open(Instant now, Message& command, Meaning meaning, GuessRation& guesses) {
+    if (open_with(context_.key, now, command, meaning, guesses)) return true;
+    if (context_.keys == nullptr || !guesses.allows_another(now)) return false;
     const std::optional<MessageKey> former = context_.keys->former(flow_.id);
-    return former ? former->open(command, flow_, meaning) : contents;
+    return former && open_with(*former, now, command, meaning, guesses);
 }
 
 void Valve::set_verdict(Instant now, Verdict verdict) {
@@ -76,23 +93,18 @@ void Valve::set_verdict(Instant now, Verdict verdict) {
     if (std::exchange(verdict_, verdict) != verdict) reporter_.hurry(now);
 }
 
-void Valve::on_command(Instant now, Message command, Meaning meaning) {
+void Valve::on_command(Instant now, Message command, Meaning meaning, GuessRation& guesses) {
     if (!command.whole_serial && next_serial_ > 0) command.serial += (next_serial_ - 1) / serial_block * serial_block;
     const auto place = std::ranges::lower_bound(waiting_, command.serial, {}, &Message::serial);
-    Contents contents = open(command, meaning);
-    if (!contents.is_of(command.serial) && command.whole_serial) {
-        command.unvouched = true;
-        contents = open(command, meaning);
-    }
-    command.payload.assign(contents.payload.begin(), contents.payload.end());
-    if (contents.is_of(command.serial)) {
+    const bool fits = open(now, command, meaning, guesses);
+    if (fits) {
         set_verdict(now, Verdict::fits);
     } else {
         doubt_.on_noise();
         // Without its whole serial, it may only be of another block.
         if (command.whole_serial) set_verdict(now, commands_unreadable);
     }
-    if (!contents.is_of(command.serial) || !doubt_.on_fit()) {
+    if (!fits || !doubt_.on_fit()) {
         context_.drops.on_drop(flow_.id, DropReason::bad_tag);
     } else if (command.expires - (command.long_lived ? longest_life : short_life) < device_started_) {
         // It may have been obeyed before the restart. The deadline in this device's file says nothing of its age.
@@ -200,7 +212,7 @@ void Valve::send_receipts(Instant now, bool urgent) {
         if (sent_receipts_.size() == most_to_repeat) sent_receipts_.erase(sent_receipts_.begin());
         sent_receipts_.push_back(receipt);
     }
-    receipts_.clear();
+    receipts_ = Receipts();
     if (reporter_.wants_company(now)) report(now);
 }
 

@@ -2,6 +2,7 @@
 
 #include "punctual/core/fading_rate.hpp"
 #include "punctual/mesh/device.hpp"
+#include "punctual/mesh/ends/guess_ration.hpp"
 #include "punctual/mesh/ends/key_doubt.hpp"
 #include "punctual/mesh/ends/source.hpp"
 #include "punctual/mesh/frame/receipts.hpp"
@@ -24,7 +25,7 @@ public:
     /// No command can come any more, so a watchdog that is armed is due.
     void hasten_watchdog(Instant now);
     /// Takes a command in, if it has that `meaning`. `on_wakeup` hands it over.
-    void on_command(Instant now, Message command, Meaning meaning);
+    void on_command(Instant now, Message command, Meaning meaning, GuessRation& guesses);
     /// A valve is sent one only if a gateway can't make out its messages.
     void on_grant(Instant now) { reporter_.report_from(now); }
     void on_wakeup(Instant now);
@@ -38,7 +39,9 @@ private:
     };
 
     [[nodiscard]] Instant release_time(const Message& command) const;
-    [[nodiscard]] Contents open(const Message& command, Meaning meaning) const;
+    /// Deciphers it, and fills in what only its seal says. False if no seal that may be tried fits it.
+    bool open(Instant now, Message& command, Meaning meaning, GuessRation& guesses);
+    bool open_with(const MessageKey& key, Instant now, Message& command, Meaning meaning, GuessRation& guesses);
     void set_verdict(Instant now, Verdict verdict);
     /// Whether its controller is sure to be no earlier than any that the valve has obeyed.
     [[nodiscard]] bool is_in_order(const Message& command) const;

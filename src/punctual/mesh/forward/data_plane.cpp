@@ -172,7 +172,7 @@ public:
         // A long gap is more likely one event than many.
         const int lost_before = std::min(opened->lost_before, failures_to_break);
         for (int lost = 0; lost < lost_before; ++lost) watch.on_tag(now, false);
-        acknowledger.on_accepted(now, radio, lost_before > 0);
+        acknowledger.on_accepted(now, radio, reception.frame.source, *opened);
         watch.on_tag(now, true);
         if (opened->lost_before > 0) sender.reconsider();
         const IncomingAppointment* appointment = schedule_.on_frame(radio, reception, data.next_channel);
@@ -411,6 +411,8 @@ Instant DataPlane::next_wakeup() const { return logic_->next_wakeup(); }
 void DataPlane::submit(Instant now, const Message& message) { logic_->submit_own(now, message); }
 
 std::size_t DataPlane::queued() const { return logic_->sender.queue().size(); }
+
+const KeyMarks& DataPlane::key_marks() const { return logic_->guard.key_marks(); }
 
 std::optional<PathReport> DataPlane::assess(Instant now, const FlowSpec& flow, const Offered& offered) {
     return logic_->is_running() ? logic_->sender.upward().assess(now, flow, offered) : std::nullopt;

@@ -34,6 +34,8 @@ public:
 
     void submit(Instant now, const Message& message);
     [[nodiscard]] std::size_t queued() const;
+    /// As in `HopGuard`.
+    [[nodiscard]] const KeyMarks& key_marks() const;
 
     // Only at a device.
 

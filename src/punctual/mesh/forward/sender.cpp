@@ -10,6 +10,8 @@ namespace {
 constexpr std::size_t gateway_scale = 16;
 /// A device's slots take hardly more within a parcel's patience. Further ones wait with those that contend.
 constexpr std::size_t most_held_parcels = 16;
+/// That have been sent. A busy relay has no memory for more.
+constexpr std::size_t most_kept_messages = 16;
 /// After so many failures in a row, a frame goes at full power.
 constexpr int failures_for_full_power = 2;
 /// A wrong tag may be damage. So many in a row mean that the neighbour has restarted, or is frozen.
@@ -72,6 +74,7 @@ Sender::Sender(const StationConfig& config, bool is_gateway, SharedRadios& radio
       random_(config.random_seed, number(config.address)),
       queue_(config.hardware.queue_messages * (is_gateway ? gateway_scale : 1), drops,
              [this](Instant now, const Queued& item, DropReason reason) { on_loss(now, item, reason); }),
+      sent_(most_kept_messages * (is_gateway ? gateway_scale : 1)),
       parcels_(is_gateway ? config.hardware.queue_messages * gateway_scale
                           : std::min<std::size_t>(config.hardware.queue_messages, most_held_parcels)),
       ways_up_(clock, guard),
@@ -145,6 +148,7 @@ void Sender::submit(Instant now, const Message& message, Address from) {
     if (from == broadcast && message.is_reading() && message.expires < now + clock_.timing.cycle())
         links_.front().needs_close_clock = true;
     queue_.push(now, message, from);
+    if (sent_.size() > room_for_sent()) sent_.trim(now, room_for_sent());
     expiry_ = std::min(expiry_, message.expires);
     must_plan_ = true;
 }
@@ -350,6 +354,7 @@ bool Sender::read_acknowledgement(Instant now, LinkState& link, const AckBody& b
         return false;
     }
     link.false_acks = 0;
+    if (news->gap && news->gap->sender == self_) missed_ = sent_.take(now, neighbour, *news->gap);
     if (news->damaging) link.distrusted_until = now + distrust_time;
     if (const auto* down = std::get_if<WayDownNews>(&news->topic)) downward_.on_news(now, link, *down);
     if (const auto* up = std::get_if<WayUpNews>(&news->topic); up != nullptr && !link.goes_down()) {
@@ -375,19 +380,32 @@ void Sender::on_transmit_done(Instant now, std::size_t radio, const TransmitResu
     must_plan_ = true;
     const bool acknowledged = result.outcome == TransmitResult::Outcome::acknowledged;
     if (result.outcome == TransmitResult::Outcome::too_late) runner_.on_too_late(radio, ended.slot.first_bit);
+    const std::optional<std::uint8_t> frame = acknowledged ? guard_.on_acknowledged(ended.neighbour) : std::nullopt;
     if (acknowledged) {
-        guard_.on_acknowledged(ended.neighbour);
         runner_.on_taken(radio, result.started_at + timing.frame_time(ended.slot.body_bytes) + timing.turn +
                                     timing.ack_time(result.ack_body.size()) + timing.interframe + 1us);
     }
     LinkState* link = ended.slot.link;
     const bool delivered = acknowledged && (link == nullptr || read_acknowledgement(now, *link, result.ack_body));
     if (link != nullptr && result.transmissions > 0) learn(now, ended, result, delivered);
-    queue_.finish(radio, delivered, link != nullptr && now < link->distrusted_until ? distrusted_deliveries : 1);
+    const int deliveries = link != nullptr && now < link->distrusted_until ? distrusted_deliveries : 1;
+    if (delivered && frame && deliveries == 1) keep_sent(ended, *frame);
+    queue_.finish(radio, delivered, deliveries);
+    sent_.trim(now, room_for_sent());
+    for (const SentMessages::Sent& sent : std::exchange(missed_, {})) submit(now, sent.message, sent.from);
     expiry_ = queue_.first_expiry();
     if (!parcels_.items().empty()) errands_.reconsider();
     parcels_.finish(radio, delivered);
 }
+
+void Sender::keep_sent(const Try& ended, std::uint8_t frame) {
+    for (const Queued& item : queue_.items()) {
+        if (item.radio == ended.slot.radio && !item.message.is_spare())
+            sent_.add({ended.neighbour, frame, item.from, item.message});
+    }
+}
+
+std::size_t Sender::room_for_sent() const { return queue_.capacity() - queue_.size(); }
 
 void Sender::learn(Instant now, const Try& ended, const TransmitResult& result, bool delivered) {
     const Slot& slot = ended.slot;

@@ -9,6 +9,7 @@
 #include "punctual/mesh/forward/errands.hpp"
 #include "punctual/mesh/forward/upward.hpp"
 #include "punctual/mesh/link/clock_exchange.hpp"
+#include "punctual/mesh/link/repeats.hpp"
 #include "punctual/mesh/station_config.hpp"
 
 namespace punctual::mesh {
@@ -75,6 +76,10 @@ private:
     void on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result) override;
     /// Whether the neighbour has taken the frame.
     bool read_acknowledgement(Instant now, LinkState& link, const AckBody& body);
+    /// Keeps the messages of a frame that seems to have arrived, in case it has not.
+    void keep_sent(const Try& ended, std::uint8_t frame);
+    /// Those that are kept take only room that the queue leaves.
+    [[nodiscard]] std::size_t room_for_sent() const;
     void learn(Instant now, const Try& ended, const TransmitResult& result, bool delivered);
     [[nodiscard]] bool is_bridged(Instant now, const LinkState& link) const;
     void list_broken_links(Instant now);
@@ -92,6 +97,8 @@ private:
     Random random_;
     std::vector<LinkState> links_;
     Queue queue_;
+    SentMessages sent_;
+    std::vector<SentMessages::Sent> missed_;  ///< Named by the acknowledgement that is being read.
     ParcelQueue parcels_;
     WaysUp ways_up_;
     Upward upward_;

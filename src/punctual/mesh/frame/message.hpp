@@ -61,6 +61,9 @@ inline constexpr Duration brief_time_unit = 500us;
 /// Most commands set out with no more life than this. From that, a valve can tell those older than its own start.
 inline constexpr Duration short_life = 1s;
 
+/// See occasions.hpp.
+enum class Occasion : std::uint32_t {};
+
 /// A message as it travels from hop to hop.
 struct Message {
     Kind kind = Kind::reading;
@@ -82,6 +85,7 @@ struct Message {
     std::optional<Address> weak_hop;
     FlowId flow{};
     Tag tag = 0;
+    Occasion occasion{};   ///< Of a proof or command. Only its two ends know.
     Serial serial = 0;     ///< Past the first hop, only the bits below `serial_span()`, unless `whole_serial`.
     Instant expires;       ///< Never later than the true deadline.
     PayloadBytes payload;  ///< Enciphered together with the tag: see message_key.hpp.

@@ -26,13 +26,21 @@ WideCipher::Tweak tweak_of(const Message& message, const FlowSpec& flow, Meaning
     // A gateway works a reading's age out from its time left, so it must know the same deadline as the device.
     if (message.is_reading()) put_uint(tweak, static_cast<std::uint64_t>(life_of(family, flow).count()), 3);
     if (message.goes_down()) put_uint(tweak, (message.long_lived ? 1 : 0) | (message.unvouched ? 2 : 0), 1);
+    if (message.goes_down() || message.kind == Kind::proof) put_uint(tweak, number(message.occasion), sizeof(Occasion));
     // A device with an old file must still be able to show that it is alive.
     if (message.kind != Kind::proof) put_uint(tweak, number(meaning), sizeof meaning);
     return tweak;
 }
 
-/// Only a plain heartbeat or word of a gap is too short for that, and neither is a secret.
-bool is_hidden(const Message& message) { return message.payload.size() >= WideCipher::least_text_bytes; }
+/// Enciphers or deciphers what is secret of a payload that goes up. A proof's first byte is not, since its beat is
+/// needed for its tag. Only a plain heartbeat or word of a gap is too short for the cipher, and neither is a secret.
+void on_hidden_part(Kind kind, PayloadBytes& payload, const auto& run_cipher) {
+    const std::size_t clear = kind == Kind::proof ? 1 : 0;
+    if (payload.size() < clear + WideCipher::least_text_bytes) return;
+    WideCipher::Text text(payload.begin() + clear, payload.end());
+    run_cipher(text);
+    std::ranges::copy(text, payload.begin() + clear);
+}
 
 // The byte after the common part of the tweak keeps the two steps apart.
 WideCipher::Tweak payload_tweak(const Message& reading, const FlowSpec& flow, Meaning meaning, std::uint32_t trace) {
@@ -77,9 +85,9 @@ MessageKey::MessageKey(const Key& device_key, std::string_view flow_name) : ciph
 void MessageKey::seal(Message& message, const FlowSpec& flow, Meaning meaning) const {
     const auto trace = static_cast<std::uint32_t>(message.serial % Contents::traces);
     if (!message.goes_down()) {
-        WideCipher::Text text(message.payload.begin(), message.payload.end());
-        if (is_hidden(message)) cipher_.encipher(payload_tweak(message, flow, meaning, trace), text);
-        message.payload.assign(text.begin(), text.end());
+        on_hidden_part(message.kind, message.payload, [&](WideCipher::Text& text) {
+            cipher_.encipher(payload_tweak(message, flow, meaning, trace), text);
+        });
         message.tag = tag_for(message, flow, message.serial, meaning);
         return;
     }
@@ -106,14 +114,15 @@ Contents MessageKey::open(const Message& message, const FlowSpec& flow, Meaning 
     WideCipher::Text text = joined(message.tag, {});
     cipher_.decipher(tag_tweak(message, flow, meaning), text);
     contents.trace = head_of(text);
-    text.assign(message.payload.begin(), message.payload.end());
-    if (is_hidden(message)) cipher_.decipher(payload_tweak(message, flow, meaning, contents.trace), text);
-    contents.payload.assign(text.begin(), text.end());
+    contents.payload.assign(message.payload.begin(), message.payload.end());
+    on_hidden_part(message.kind, contents.payload, [&](WideCipher::Text& hidden) {
+        cipher_.decipher(payload_tweak(message, flow, meaning, contents.trace), hidden);
+    });
     return contents;
 }
 
 Message make_message(Kind kind, const FlowSpec& flow, Serial serial, const Payload& payload, Instant expires,
-                     const MessageKey& key, bool bundled, bool unvouched) {
+                     const MessageKey& key, bool bundled, bool unvouched, Occasion occasion) {
     const auto* q_class = std::lower_bound(q_classes.begin(), q_classes.end() - 1, flow.q);
     Message message{.kind = kind,
                     .priority = std::min(flow.priority, lowest_priority),
@@ -127,6 +136,7 @@ Message make_message(Kind kind, const FlowSpec& flow, Serial serial, const Paylo
     message.whole_serial = message.goes_down();
     message.long_lived = message.goes_down() && (message.is_spare() || life_of(kind, flow) > short_life);
     message.unvouched = unvouched;
+    message.occasion = occasion;
     key.seal(message, flow, std::max(payload.label.meaning, Meaning::bare_float));
     return message;
 }

@@ -40,7 +40,8 @@ public:
 
     /// Enciphers the payload and sets the tag. The message must have its whole serial.
     void seal(Message& message, const FlowSpec& flow, Meaning meaning = Meaning::bare_float) const;
-    /// A command must have its whole serial again. Of any other, the bits of a brief one are enough.
+    /// It must have its `occasion` again, and a command its whole serial. Of any other, the bits of a brief one are
+    /// enough.
     [[nodiscard]] Contents open(const Message& message, const FlowSpec& flow,
                                 Meaning meaning = Meaning::bare_float) const;
     /// The tag that a sealed message, other than a command, has if this is its serial. No two traces give the same.
@@ -54,6 +55,6 @@ private:
 /// A sealed message of `flow`. Only a receipt may be `bundled`, and only a command `unvouched`. A payload that states
 /// no meaning is a bare float.
 Message make_message(Kind kind, const FlowSpec& flow, Serial serial, const Payload& payload, Instant expires,
-                     const MessageKey& key, bool bundled = false, bool unvouched = false);
+                     const MessageKey& key, bool bundled = false, bool unvouched = false, Occasion occasion = {});
 
 }  // namespace punctual::mesh

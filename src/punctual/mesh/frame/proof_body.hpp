@@ -33,7 +33,8 @@ struct ProofBody {
     /// So many fit a payload, whatever their serials.
     static constexpr std::size_t most_siblings = 4;
 
-    std::uint8_t beat = 0;  ///< Modulo `beats`. It keeps two heartbeats of an idle flow from looking like copies.
+    /// Modulo `beats`. It dates the proof (see occasions.hpp), and keeps two of an idle flow from looking like copies.
+    std::uint8_t beat = 0;
     std::optional<Report> report;
     std::optional<Duration> short_gap;  ///< Never with a report.
     /// These two are only a heartbeat's.

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "punctual/core/few.hpp"
+#include <vector>
+
 #include "punctual/mesh/frame/message_key.hpp"
 
 namespace punctual::mesh {
@@ -23,7 +24,7 @@ Instant wanted_by(const Message& message);
 
 /// Receipts that travel as one message, oldest first. Their serials are consecutive and their payloads of one size
 /// and meaning.
-using Receipts = Few<Receipt, most_bundled>;
+using Receipts = std::vector<Receipt>;
 
 [[nodiscard]] bool can_join(const Receipts& receipts, const Receipt& next);
 /// The message has the serial and the age of the last.

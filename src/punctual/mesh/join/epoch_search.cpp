@@ -24,6 +24,10 @@ constexpr int stranded_check_gap = 4;
 constexpr int least_sweep_gap = 15;
 /// In cycles: a searcher that is not calling stays this long on a channel.
 constexpr int resting_stay = 16;
+/// In cycles, between calls to the parent in the epoch that a device has left. The gap doubles once.
+constexpr int home_call_gap = 15;
+/// By then the old time has drifted too far to say where that parent listens. Its beacons still bring the device back.
+constexpr Duration home_call_life = 10min;
 
 }  // namespace
 
@@ -84,6 +88,7 @@ bool EpochSearch::is_stranded(Instant now) const {
 }
 
 bool EpochSearch::may_leave_for(Instant now, Address sender, const Beacon& beacon) const {
+    if (home_ && beacon.epoch == home_->epoch && beacon.rank < unserved_rank && !beacon.is_minority) return true;
     const Rank own = state_.rank(now);
     // At the end of a long chain, stamps can stay away from a device whose plan works.
     const bool plan_works = state_.runner.active() != nullptr && state_.runner.wayless_since() == never;
@@ -136,7 +141,30 @@ bool EpochSearch::on_beacon(Instant now, const HeardBeacon& heard) {
     return false;
 }
 
+void EpochSearch::remember_home(Instant now) {
+    const std::optional<Address> parent = state_.parent();
+    if (!state_.synced || state_.synced->is_minority || state_.runner.active() == nullptr || !parent) return;
+    const JoinState::Synced& synced = *state_.synced;
+    const Neighbour* known = state_.tables.front().find(*parent);
+    const std::size_t radios = known != nullptr && known->gateway ? known->gateway->count : 1;
+    Backoff calls(scaled(home_call_gap * state_.timing.cycle(), state_.caution()), 1);
+    calls.take(now, state_.random);
+    home_ = {synced.epoch, synced.timetable, synced.clock.mapping, *parent, radios, calls, now + home_call_life};
+}
+
+Instant EpochSearch::call_home(Instant now) {
+    if (home_ && (state_.last_epoch == home_->epoch || state_.runner.active() != nullptr)) home_.reset();
+    if (!home_ || now > home_->until || candidate_ || !caller_.is_free()) return never;
+    if (home_->calls.take(now, state_.random)) {
+        const RadioId radio{home_->parent, static_cast<std::uint8_t>(home_->calls.tries() % home_->radios)};
+        caller_.call(now, radio.node,
+                     home_->timetable.home(radio, home_->radios, home_->mapping.to_network(now)).channel);
+    }
+    return home_->calls.until();
+}
+
 void EpochSearch::adopt(Instant now, const HeardBeacon& heard) {
+    remember_home(now);
     if (state_.synced) remember_epoch(now, stamp_at(state_.network(now), state_.timing));
     keeper_.start(now, heard);
     state_.pause_plan(now, false);
@@ -250,6 +278,7 @@ Instant EpochSearch::run(Instant now) {
         beacons_.announce(now, !pasts_.empty() && state_.synced && !state_.is_surveying(now));
     const Instant candidate = run_candidate(now);
     const Instant sweeps = run_sweeps(now);
+    const Instant home = call_home(now);
     // A relay's windows would cut off the answers, and its plan carries nothing just now.
     const bool is_moving = candidate_ && candidate_->call_at;
     // A parent that takes every frame may just be too busy to hear calls.
@@ -262,7 +291,7 @@ Instant EpochSearch::run(Instant now) {
     const bool may_strand = state_.synced && state_.runner.active() != nullptr;
     const int check_gap = is_stranded(now) ? stranded_check_gap : cut_off_patience;
     const Instant check = may_strand ? std::max(stale_at(), now + check_gap * state_.timing.cycle()) : never;
-    return std::min({candidate, sweeps, check});
+    return std::min({candidate, sweeps, home, check});
 }
 
 }  // namespace punctual::mesh

@@ -9,6 +9,7 @@ namespace punctual::mesh {
 /// It sweeps the band with calls while it has no time, or no sign that its gateways are alive. One beacon may be a
 /// recording, so it takes a time from an answer to its own call, or from two beacons that agree. A device with a plan
 /// moves only if that plan's epoch is failing, so neither a recording nor a forgery takes it off a working one.
+/// The other epoch may still be forged, so until that gives it a plan, it looks for its way back.
 class EpochSearch {
 public:
     EpochSearch(Instant now, JoinState& state, Caller& caller, BeaconSender& beacons, TimeKeeper& keeper);
@@ -40,6 +41,17 @@ private:
         Instant barred_until;  ///< In case that stamp was wrong.
     };
 
+    /// The epoch in which the device last had a plan, and its parent there.
+    struct Home {
+        Epoch epoch{};
+        Timetable timetable;
+        ClockMapping mapping;
+        Address parent{};
+        std::size_t radios = 1;  ///< Of that parent.
+        Backoff calls;
+        Instant until;  ///< When the calls end.
+    };
+
     [[nodiscard]] const Past* find_past(Epoch epoch) const;
     void remember_epoch(Instant now, Stamp stamp);
     [[nodiscard]] bool is_cut_off(Instant now) const;
@@ -50,6 +62,8 @@ private:
     [[nodiscard]] bool is_stranded(Instant now) const;
     [[nodiscard]] bool may_leave_for(Instant now, Address sender, const Beacon& beacon) const;
     void adopt(Instant now, const HeardBeacon& heard);
+    void remember_home(Instant now);
+    Instant call_home(Instant now);
     void check_way_up(Instant now);
     Instant run_candidate(Instant now);
     /// For a device whose epoch still seems alive.
@@ -63,6 +77,7 @@ private:
 
     std::optional<Candidate> candidate_;
     Few<Past, 4> pasts_;
+    std::optional<Home> home_;
     bool owes_announcement_ = false;
     Backoff sweeps_;
     Backoff doubts_;

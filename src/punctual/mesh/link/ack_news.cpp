@@ -82,6 +82,11 @@ AckNews encode(const News& news) {
                               if (objection.flow) out.put(number(*objection.flow), id_bits);
                           }},
                news.topic);
+    if (news.gap) {
+        out.put(number(news.gap->sender), id_bits);
+        out.put(news.gap->first, byte_bits);
+        out.put(news.gap->frames, byte_bits);
+    }
     out.finish();
     return bytes;
 }
@@ -109,6 +114,7 @@ std::optional<News> decode_news(const AckNews& bytes) {
         objection.relay = in.take<Address>(id_bits);
         if (in.take_flag()) objection.flow = in.take<FlowId>(id_bits);
     }
+    if (!in.at_end()) news.gap = FrameGap{in.take<Address>(id_bits), in.take_byte(), in.take_byte()};
     if (!in.ok() || !in.at_end()) return std::nullopt;
     return news;
 }

@@ -46,10 +46,21 @@ struct WayDownNews {
     std::uint8_t queued = 0;  ///< The commands that are now waiting on the way, and would go first.
 };
 
+/// Frames that their sender took for acknowledged, and that the acknowledging node never accepted.
+struct FrameGap {
+    Address sender{};
+    std::uint8_t first = 0;  ///< Its number.
+    std::uint8_t frames = 0;
+
+    [[nodiscard]] bool contains(std::uint8_t frame) const { return static_cast<std::uint8_t>(frame - first) < frames; }
+    bool operator==(const FrameGap&) const = default;
+};
+
 struct News {
     std::variant<WayUpNews, WayDownNews, Objection> topic;
     /// The node has lately lost frames that its radio had acknowledged, so each message should be sent again.
     bool damaging = false;
+    std::optional<FrameGap> gap;  ///< It takes four bytes more than slots have room for, and is rare.
 };
 
 AckNews encode(const News& news);

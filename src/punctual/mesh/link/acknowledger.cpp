@@ -36,13 +36,22 @@ Acknowledger::Acknowledger(Address self, bool is_gateway, SharedRadios& radios, 
       states_(radios.count(), {FadingRate(busy_memory_cycles * clock.timing.cycle())}),
       accepted_(quiet_memory_cycles * clock.timing.cycle()) {}
 
-void Acknowledger::on_accepted(Instant now, std::size_t radio, bool after_a_gap) {
+void Acknowledger::on_accepted(Instant now, std::size_t radio, Address sender, const HopGuard::Opened& frame) {
+    if (const std::optional<FrameGap>& told = states_.at(radio).gap; told && told->sender == sender) {
+        gaps_.on_told(*told);
+        refresh();
+    }
+    const bool after_a_gap = frame.lost_before > 0;
     damaged_share_ += ((after_a_gap ? 1 : 0) - damaged_share_) / damage_memory;
     accepted_.add(now, 1);
     // The gap shows that the refused frame was a neighbour's.
     const bool was_damaged = after_a_gap && now < refused_at_ + timing::notice;
     wary_frames_left_ = was_damaged ? wary_frames : std::max(wary_frames_left_ - 1, 0);
-    if (after_a_gap) lengthen(now, radio);
+    if (!after_a_gap) return;
+    gaps_.add(now, {sender, static_cast<std::uint8_t>(frame.number - frame.lost_before),
+                    static_cast<std::uint8_t>(frame.lost_before)});
+    lengthen(now, radio);
+    refresh();  // The sender's next frame may come to another radio.
 }
 
 void Acknowledger::set_power(float dbm) {
@@ -103,7 +112,8 @@ void Acknowledger::load(Instant now, std::size_t radio) {
     State& state = states_[radio];
     state.due = now + renewal_gap;
     const bool busy = is_busy(now, state) || now < tells_level_until_;
-    bool has_room = !busy && now >= state.bare_until;
+    const std::optional<FrameGap> gap = gaps_.next(now);
+    bool has_room = !busy && (now >= state.bare_until || gap);
     if (now < state.refused_until) {
         has_room = true;
         state.due = state.refused_until;
@@ -118,10 +128,11 @@ void Acknowledger::load(Instant now, std::size_t radio) {
     }
     const Word word = ask_(now, radio);
     const bool was_long = std::exchange(state.is_long, has_room || word.urgent);
+    state.gap = state.is_long ? gap : std::nullopt;
     if (state.is_long) {
         const bool is_quiet = accepted_.at(now) * to_ms(clock_.timing.cycle()) < quiet_frames_per_cycle;
         const bool damaging = damaged_share_ > damaging_share || (is_quiet && wary_frames_left_ > 0);
-        radios_[radio].load_ack(guard_.seal_ack(now, encode(News{word.topic, damaging})), power_dbm_);
+        radios_[radio].load_ack(guard_.seal_ack(now, encode(News{word.topic, damaging, gap})), power_dbm_);
     } else if (was_long) {
         radios_[radio].load_ack({}, power_dbm_);
     }

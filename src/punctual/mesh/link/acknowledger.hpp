@@ -6,7 +6,7 @@
 #include "punctual/core/fading_rate.hpp"
 #include "punctual/mesh/access/shared_radios.hpp"
 #include "punctual/mesh/access/slot_clock.hpp"
-#include "punctual/mesh/link/ack_news.hpp"
+#include "punctual/mesh/link/repeats.hpp"
 
 namespace punctual::mesh {
 
@@ -38,7 +38,7 @@ public:
     /// A frame has failed its tag. Its sender may not know that this node has restarted.
     void on_refused(Instant now, std::size_t radio);
     /// A frame has passed its tag, and may have shown that some before it were lost after their acknowledgement.
-    void on_accepted(Instant now, std::size_t radio, bool after_a_gap);
+    void on_accepted(Instant now, std::size_t radio, Address sender, const HopGuard::Opened& frame);
     /// The news or the key has changed in a way that can't wait.
     void refresh();
     void refresh(std::size_t radio) { due_ = states_.at(radio).due = Instant::min(); }
@@ -57,6 +57,7 @@ private:
         Instant bare_until = Instant::min();
         Instant due = Instant::min();
         bool is_long = true;
+        std::optional<FrameGap> gap;  ///< The one that is loaded.
     };
 
     [[nodiscard]] bool is_busy(Instant now, const State& state) const;
@@ -70,6 +71,7 @@ private:
     const HopGuard& guard_;
     Ask ask_;
     std::vector<State> states_;
+    OwedGaps gaps_;
     FlowRank level_ = last_rank;
     Instant tells_level_until_ = Instant::min();
     double damaged_share_ = 0;

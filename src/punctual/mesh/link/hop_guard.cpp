@@ -29,7 +29,7 @@ constexpr std::size_t ack_tag_bytes = long_ack_bytes - ack_news_bytes;
 /// A sender that has been silent for so long has probably moved to another plan, and gives up its place.
 constexpr Duration sender_memory = 10min;
 
-enum class Purpose : std::uint8_t { frame, statement, ack };
+enum class Purpose : std::uint8_t { frame, statement, ack, mark };
 
 /// What a tag covers: the bytes on the air, and what both ends know without them.
 class Covered {
@@ -76,6 +76,13 @@ HopGuard::HopGuard(Address self, Origin origin, double clock_ppm)
 void HopGuard::use_keys(const Key& sending, const std::optional<Key>& other) {
     keys_.assign(1, CmacKey(sending));
     if (other && *other != sending) keys_.emplace_back(*other);
+    key_marks_.clear();
+    for (const CmacKey& key : keys_) key_marks_.push_back(key.tag(Covered(Purpose::mark, broadcast, 0, {}).bytes()));
+}
+
+void HopGuard::forget_keys() {
+    keys_.clear();
+    key_marks_.clear();
 }
 
 void HopGuard::set_receivers(std::span<const Address> receivers) {
@@ -176,11 +183,11 @@ void HopGuard::seal(Instant now, Address neighbour, const DataFrame& data, Frame
     put_uint(frame.body, keys_.front().tag(cover_frame(frame, view(frame.body), neighbour, step).bytes()), tag_bytes);
 }
 
-void HopGuard::on_acknowledged(Address neighbour) {
+std::optional<std::uint8_t> HopGuard::on_acknowledged(Address neighbour) {
     Receiver* receiver = find(neighbour);
-    if (receiver == nullptr || !std::exchange(receiver->numbered, false)) return;
-    ++receiver->number;
+    if (receiver == nullptr || !std::exchange(receiver->numbered, false)) return std::nullopt;
     receiver->first = false;
+    return receiver->number++;
 }
 
 std::optional<HopGuard::Opened> HopGuard::open(const Reception& reception, DataFrame& data) {
@@ -198,7 +205,7 @@ std::optional<HopGuard::Opened> HopGuard::open(const Reception& reception, DataF
     // Should the sender's crystal be worse than its data sheet, a message still gains no time after the first bit.
     const Duration age = std::max(life_clock(reception.started_at) - step * frame_clock_unit, 0us);
     for (Message& message : data.list.messages) message.expires -= age;
-    return Opened{.lost_before = *lost, .lag = std::max(age - frame_clock_unit, 0us)};
+    return Opened{.lost_before = *lost, .number = number_of(frame), .lag = std::max(age - frame_clock_unit, 0us)};
 }
 
 std::optional<int> HopGuard::follow(const Reception& reception, bool first) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "punctual/mesh/frame/data_frame.hpp"
+#include "punctual/mesh/frame/occasions.hpp"
 #include "punctual/mesh/frame/sizes.hpp"
 #include "punctual/mesh/plan/plan_runner.hpp"
 
@@ -32,6 +33,7 @@ public:
         /// How many frames before this one its sender took for acknowledged, though this node never accepted them.
         /// They were damaged after their checksum, or the acknowledgement was another's.
         int lost_before = 0;
+        std::uint8_t number = 0;  ///< Of this frame.
         /// What its messages have lost of their time, at most, because the sender's bound lags behind this clock.
         Duration lag{};
     };
@@ -40,8 +42,9 @@ public:
 
     /// Tags are made with the first, and accepted under either. Until this is called, none is made or accepted.
     void use_keys(const Key& sending, const std::optional<Key>& other);
-    void forget_keys() { keys_.clear(); }
+    void forget_keys();
     [[nodiscard]] bool has_key() const { return !keys_.empty(); }
+    [[nodiscard]] const KeyMarks& key_marks() const { return key_marks_; }
     /// The neighbours that this node sends to. What is known of any other is forgotten.
     void set_receivers(std::span<const Address> receivers);
 
@@ -58,8 +61,8 @@ public:
 
     /// Fills in all of the frame but its destination, which for a gateway is one of its radios.
     void seal(Instant now, Address neighbour, const DataFrame& data, Frame& frame);
-    /// The frame that was last sealed for this neighbour has been acknowledged.
-    void on_acknowledged(Address neighbour);
+    /// The frame that was last sealed for this neighbour has been acknowledged. Returns its number, if it had one.
+    std::optional<std::uint8_t> on_acknowledged(Address neighbour);
     /// Nothing for a frame that is malformed, damaged, forged, old or another's.
     std::optional<Opened> open(const Reception& reception, DataFrame& data);
 
@@ -116,6 +119,7 @@ private:
     Origin origin_;
     double most_drift_;
     Few<CmacKey, 2> keys_;
+    KeyMarks key_marks_;
     std::vector<Receiver> receivers_;  ///< In the order of `address`.
     std::vector<Sender> senders_;      ///< Likewise. Only holders of the key get a place.
 };

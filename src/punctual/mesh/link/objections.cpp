@@ -20,7 +20,7 @@ std::optional<Objection> Objections::Suspect::next(Address relay) const {
     return named < blamed.size() ? std::optional(Objection{relay, blamed[named]}) : std::nullopt;
 }
 
-bool Objections::restore_tags(MessageList& list) {
+bool Objections::restore_tags(Instant now, MessageList& list) {
     Few<Tag, most_messages> tags;
     Tag rest = list.merged_tag;
     for (Message& message : list.messages) {
@@ -30,10 +30,10 @@ bool Objections::restore_tags(MessageList& list) {
         if (!tag || std::ranges::count(tags, *tag) > 0) return false;
         rest ^= message.tag = tags.emplace_back(*tag);
     }
-    return tags.empty() || rest == 0 || try_other_keys(list.messages, rest);
+    return tags.empty() || rest == 0 || try_other_keys(now, list.messages, rest);
 }
 
-bool Objections::try_other_keys(Messages& messages, Tag rest) {
+bool Objections::try_other_keys(Instant now, Messages& messages, Tag rest) {
     Few<std::pair<Message*, Tag>, most_messages> changes;
     for (Message& message : messages) {
         const std::optional<Tag> other = message.merged ? judge_.other_tag(message) : std::nullopt;
@@ -43,7 +43,7 @@ bool Objections::try_other_keys(Messages& messages, Tag rest) {
         Few<bool, most_messages> chosen(count, true);
         chosen.resize(changes.size());
         do {
-            if (!judge_.may_guess()) return false;
+            if (!judge_.may_guess(now)) return false;
             Tag sum = 0;
             for (std::size_t i = 0; i < changes.size(); ++i) sum ^= chosen[i] ? changes[i].second : 0;
             if (sum != rest) continue;
@@ -64,7 +64,7 @@ void Objections::part_tags(Instant now, std::size_t radio, Address relay, Messag
         if (told != loaded_.end() && told->second == suspect.next(relay) && std::exchange(suspect.warned, true))
             ++suspect.named;
     }
-    if (restore_tags(list)) return;
+    if (restore_tags(now, list)) return;
     suspects_[relay] = {.until = now + suspicion_time, .heard_at = now};
     for (const Message& message : list.messages) {
         if (message.merged) drops_.on_drop(message.flow, DropReason::bad_tag);

@@ -18,7 +18,7 @@ public:
     /// The same under the device's other key, while that is being renewed.
     virtual std::optional<Tag> other_tag(const Message& /*reading*/) { return std::nullopt; }
     /// Whether one more choice of keys may be tried on a merged tag. Each is a chance for a wrong one to fit.
-    virtual bool may_guess() { return false; }
+    virtual bool may_guess(Instant /*now*/) { return false; }
 };
 
 /// A gateway's side of merged tags. It parts them, and keeps what its acknowledgements must tell the relays whose
@@ -45,9 +45,9 @@ private:
         [[nodiscard]] std::optional<Objection> next(Address relay) const;
     };
 
-    bool restore_tags(MessageList& list);
+    bool restore_tags(Instant now, MessageList& list);
     /// Looks for the fewest merged messages whose other keys make up for `rest`, and gives them those tags.
-    bool try_other_keys(Messages& messages, Tag rest);
+    bool try_other_keys(Instant now, Messages& messages, Tag rest);
 
     TagJudge& judge_;
     DropSink& drops_;

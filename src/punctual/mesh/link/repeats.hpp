@@ -1,72 +1,56 @@
 #pragma once
 
-#include <algorithm>
 #include <optional>
-#include <utility>
 #include <vector>
 
-#include "punctual/radio/radio.hpp"
+#include "punctual/mesh/link/ack_news.hpp"
 
-// A radio acknowledges a frame before its host has checked the tag, so the sender of a damaged one takes it for
-// delivered. The receiver therefore asks for it again, and senders keep what they have just sent.
+// No acknowledgement proves delivery: it may be another frame's, or forged, or for a frame that then fails its tag.
+// The receiver sees the gap in the numbers of the frames that follow, and names it in its tagged acknowledgements. The
+// sender has kept those frames' messages, and sends again the ones that still have time.
 namespace punctual::mesh {
 
-/// The receiver's half. Nothing in a damaged frame is authentic, so requests are rationed, and one may go astray.
-class RepeatRequests {
+/// The receiver's half.
+class OwedGaps {
 public:
-    struct Sender {
-        Address address{};
-        Channel channel = 0;
-    };
-
-    void on_damaged(Instant now, Sender sender) {
-        if (paid_until_ > now + saved_requests * request_cost) return;
-        paid_until_ = std::max(paid_until_, now) + request_cost;
-        sender_ = sender;
-        tries_left_ = most_tries;
-    }
-    /// Whom to ask now, if anyone.
-    [[nodiscard]] std::optional<Sender> due() const { return tries_left_ > 0 ? std::optional(sender_) : std::nullopt; }
-    void on_try(bool acknowledged) { tries_left_ = acknowledged ? 0 : tries_left_ - 1; }
+    void add(Instant now, const FrameGap& gap);
+    /// Its sender has been sent an acknowledgement with it.
+    void on_told(const FrameGap& gap);
+    /// The one to put in acknowledgements now, if any.
+    std::optional<FrameGap> next(Instant now);
 
 private:
-    static constexpr Duration request_cost = 100ms;
-    static constexpr int saved_requests = 10;
-    static constexpr int most_tries = 4;
+    struct Owed {
+        FrameGap gap;
+        Instant until;
+        int tellings = 0;
+    };
 
-    Sender sender_;
-    int tries_left_ = 0;
-    Instant paid_until_ = Instant::min();
+    std::vector<Owed> owed_;  ///< The latest last.
 };
 
-/// The sender's half: the messages whose frames were acknowledged a moment ago, as its queue held them.
-template <class Item>
-class JustSent {
+/// The sender's half.
+class SentMessages {
 public:
-    void add(Instant now, Address to, const Item& item) {
-        std::erase_if(sent_, [&](const Sent& old) { return old.at < now - memory; });
-        sent_.push_back({now, to, item});
-    }
-
-    /// Gives up those that went to this neighbour. It drops the ones that it has already as copies.
-    std::vector<Item> take(Instant now, Address to) {
-        std::vector<Item> items;
-        for (Sent& sent : sent_) {
-            if (sent.to == to && std::exchange(sent.at, Instant::min()) >= now - memory) items.push_back(sent.item);
-        }
-        return items;
-    }
-
-private:
-    /// Time for all the tries of a request.
-    static constexpr Duration memory = 30ms;
-
     struct Sent {
-        Instant at;
         Address to{};
-        Item item;
+        std::uint8_t frame = 0;
+        Address from{};  ///< As in `Queued`.
+        Message message;
     };
 
+    explicit SentMessages(std::size_t capacity) : capacity_(capacity) {}
+
+    /// If it is full, the oldest goes.
+    void add(const Sent& sent);
+    /// Forgets those that have expired, and all but the last `most` of the rest.
+    void trim(Instant now, std::size_t most);
+    /// Gives up those that this neighbour has missed, and that still have time.
+    std::vector<Sent> take(Instant now, Address neighbour, const FrameGap& gap);
+    [[nodiscard]] std::size_t size() const { return sent_.size(); }
+
+private:
+    std::size_t capacity_;
     std::vector<Sent> sent_;
 };
 

@@ -26,6 +26,8 @@ constexpr int plea_gap = 60;
 constexpr int most_plea_doublings = 2;
 /// Parts of which some pieces have come.
 constexpr std::size_t most_incomplete = 2;
+/// No correction of the network time is nearly as large.
+constexpr Duration most_step_back = 400ms;
 
 }  // namespace
 
@@ -33,12 +35,25 @@ Member::Member(const StationConfig& config, const Key& device_key, Epoch epoch, 
     : self_(config.address),
       hardware_(config.hardware),
       epoch_(epoch),
+      least_time_{.rate = 0},
       challenge_(challenge),
       key_(device_key, epoch, challenge),
       random_(config.random_seed, number(epoch)),
       surveyor_(hardware_, Random(random_.bits())),
       keeper_(config.address, 1, config.hardware, epoch),
       first_check_in_wait_(scaled(check_in_wait * Timing(hardware_).cycle(), 1 + random_.uniform())) {}
+
+bool Member::follow_time(Instant now, const ClockMapping& time) {
+    const NetworkTime present = time.to_network(now);
+    const NetworkTime least = least_time_.to_network(now);
+    if (present >= least) least_time_ = {now, present, 1 - 2e-6 * hardware_.clock_ppm};
+    return present >= least - most_step_back;
+}
+
+std::optional<Assignment> Member::resume() {
+    keeper_.hand_over_again();
+    return keeper_.take_assignment();
+}
 
 void Member::set_keys(const KeyPair& keys) {
     key_ = ParcelKey(keys.sealing, epoch_, challenge_);

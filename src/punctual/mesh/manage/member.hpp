@@ -32,6 +32,11 @@ public:
     Member(const StationConfig& config, const Key& device_key, Epoch epoch, Challenge challenge);
 
     [[nodiscard]] Epoch epoch() const { return epoch_; }
+    /// False once the network time has fallen behind the device's own crystal. Whoever sets it back could make old
+    /// commands pass for new ones, so the device must then begin anew, as after a restart.
+    bool follow_time(Instant now, const ClockMapping& time);
+    /// The part that was running, for a device that is back from another epoch.
+    std::optional<Assignment> resume();
     void set_keys(const KeyPair& keys);
     /// Confirms its part again, if it runs one. If not, it is asking for one anyway.
     void show_key(Instant now);
@@ -79,6 +84,7 @@ private:
     Address self_;
     Hardware hardware_;
     Epoch epoch_;
+    ClockMapping least_time_;  ///< The network time has come at least this far.
     Challenge challenge_;
     ParcelKey key_;
     std::optional<Key> former_key_;

@@ -30,6 +30,8 @@ public:
     void start(PlanVersion version, std::int64_t cycle);
     /// No part of this node is in force.
     void stop() { running_ = 0; }
+    /// The data plane has lost the part that is in force.
+    void hand_over_again() { must_adopt_ = running().has_value(); }
     /// Stops, and drops all parts. The hop keys that it has retired stay so.
     void forget_parts();
     /// False unless the parcel is a genuine notice.
