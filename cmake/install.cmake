@@ -58,6 +58,6 @@ set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 # Only to build against the library.
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS
     "libboost-dev, libcsv-dev, libfmt-dev, libpcg-cpp-dev, libprotozero-dev, libssl-dev, \
-libtomlplusplus-dev, libutf8proc-dev, nettle-dev, pkg-config")
+libtomlplusplus-dev, nettle-dev, pkg-config")
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS python3)
 include(CPack)

@@ -1,3 +1,3 @@
 pkg_check_modules(tomlplusplus REQUIRED IMPORTED_TARGET GLOBAL tomlplusplus)
 punctual_part(plant punctual_wire)
-target_link_libraries(punctual_plant PRIVATE PkgConfig::tomlplusplus csv utf8proc)
+target_link_libraries(punctual_plant PRIVATE PkgConfig::tomlplusplus csv)

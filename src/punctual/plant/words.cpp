@@ -1,11 +1,10 @@
 #include "punctual/plant/words.hpp"
 
 #include <fmt/format.h>
-#include <utf8proc.h>
 
 #include <algorithm>
-#include <cstdlib>
-#include <memory>
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/locale/encoding_utf.hpp>
 #include <numeric>
 
 #include "punctual/plant/limits.hpp"
@@ -13,14 +12,11 @@
 namespace punctual {
 namespace {
 
-// The same for names that differ only in the case of any letter, or in how their accents are encoded. `folded` knows
-// only ASCII, and has to stay so, since keys are derived from it.
-std::string caseless(std::string_view name) {
-    utf8proc_uint8_t* mapped = nullptr;
-    utf8proc_map(reinterpret_cast<const utf8proc_uint8_t*>(name.data()), std::ssize(name), &mapped,
-                 static_cast<utf8proc_option_t>(UTF8PROC_COMPOSE | UTF8PROC_CASEFOLD));
-    const std::unique_ptr<void, void (*)(void*)> text(mapped, std::free);
-    return std::string(text ? static_cast<const char*>(text.get()) : name);
+// The same for names that differ only in the case of any letter. `folded` knows only ASCII, and has to stay so, since
+// keys are derived from it.
+std::wstring caseless(std::string_view name) {
+    static const std::locale unicode("C.UTF-8");
+    return boost::to_upper_copy(boost::locale::conv::utf_to_utf<wchar_t>(std::string(name)), unicode);
 }
 
 // Levenshtein's distance.
@@ -79,12 +75,13 @@ std::string advice(std::string_view word, std::span<const std::string_view> cand
 std::size_t NameIndex::add(std::string_view name) {
     const auto [entry, is_new] = places_.try_emplace(folded(name), names_.size());
     if (is_new) names_.push_back(name);
-    caseless_places_.try_emplace(caseless(name), entry->second);
+    if (is_utf8(name)) caseless_places_.try_emplace(caseless(name), entry->second);
     return entry->second;
 }
 
 std::optional<std::size_t> NameIndex::find(std::string_view name) const {
     if (const auto entry = places_.find(folded(name)); entry != places_.end()) return entry->second;
+    if (!is_utf8(name)) return std::nullopt;
     const auto entry = caseless_places_.find(caseless(name));
     return entry == caseless_places_.end() ? std::nullopt : std::optional(entry->second);
 }

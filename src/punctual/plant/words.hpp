@@ -36,7 +36,7 @@ public:
 private:
     std::vector<std::string_view> names_;
     std::unordered_map<std::string, std::size_t> places_;  ///< Lists of 0.3.0 may have both `Kühler` and `KÜHLER`.
-    std::unordered_map<std::string, std::size_t> caseless_places_;
+    std::unordered_map<std::wstring, std::size_t> caseless_places_;
 };
 
 }  // namespace punctual
