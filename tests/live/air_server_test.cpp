@@ -1,5 +1,7 @@
 #include "punctual/live/bench/air_server.hpp"
 
+#include <thread>
+
 #include "air/bench.hpp"
 #include "live/delayed_link.hpp"
 #include "punctual/host/remote_radios.hpp"
@@ -229,6 +231,26 @@ TEST_F(RemoteAir, CentredTimesLoseNothingToAnEvenDelay) {
     ASSERT_TRUE(loop.run_until([&] { return !receiver.frames.empty(); }, patience));
     // Otherwise it is dated two delays early.
     EXPECT_LT(std::chrono::abs(*timed.at - receiver.frames[0].started_at), delay / 2);
+}
+
+TEST_F(RemoteAir, MendsItsClockSoonerThanABeatsPeriodAfterASlowFirstRoundTrip) {
+    constexpr Duration busy = 20ms;
+    const net::Connector busy_at_first = [&](const net::OnConnect& on_connect) {
+        return device_host([&, on_connect](std::unique_ptr<net::Link> link, const std::string& failure) {
+            on_connect(std::move(link), failure);
+            std::this_thread::sleep_for(busy);
+        });
+    };
+    // A busy machine may spoil any number of tries.
+    bool mended = false;
+    for (const auto end = net::machine_now() + patience; !mended && net::machine_now() < end;) {
+        const net::MachineTime began = net::machine_now();
+        Node node(loop, busy_at_first, 0, 0s);
+        const auto is_close = [&] { return node.radios.trouble().empty() && node.radio().time_doubt() < busy / 2; };
+        ASSERT_TRUE(loop.run_until(is_close, patience));
+        mended = net::machine_now() < began + beat_period;
+    }
+    EXPECT_TRUE(mended);
 }
 
 TEST_F(RemoteAir, DoesNotSendAFrameEarlyThatWasOrderedBeforeItsLinkWasUp) {

@@ -5,6 +5,13 @@
 #include "punctual/host/send.hpp"
 
 namespace punctual::host {
+namespace {
+
+/// A host is busiest as it starts, and a round trip that was held up puts its slots off by half the delay. So a new
+/// link's beats come this close together, and each gap is half as long again as the last, up to `beat_period`.
+constexpr Duration first_beat_gap = 1ms;
+
+}  // namespace
 
 class RemoteRadios::Proxy final : public Radio {
 public:
@@ -124,12 +131,13 @@ void RemoteRadios::on_open() {
     if (shares_clock) return begin();
     radio_clock_ = host_clock_at_radio_ = PeerClock(drift_ppm_);
     radio_clock_fit_ = {};
+    beat_gap_ = first_beat_gap;
     send_beat();
 }
 
 void RemoteRadios::send_beat() {
     send<ToRadio>(*dialer_.link(), radio_clock_.beat(waker_.clock().now()));
-    beat_timer_.set_after(beat_period);
+    beat_timer_.set_after(std::exchange(beat_gap_, std::min(beat_gap_ * 3 / 2, beat_period)));
 }
 
 void RemoteRadios::begin() {

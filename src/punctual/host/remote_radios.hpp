@@ -68,6 +68,7 @@ private:
     /// The bound by which the radio dates its events, rebuilt from its answer to each beat.
     PeerClock host_clock_at_radio_;
     net::Timer beat_timer_;
+    Duration beat_gap_{};
     Delays delays_;
     net::Dialer dialer_;
 };
