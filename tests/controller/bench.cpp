@@ -45,7 +45,11 @@ Seat::Seat(Bench& bench, const ControllerConfig& config)
 }
 
 void Seat::send(LinkId link, ByteView message) {
-    bench_.on_message(*this, link, decode_message<wire::ToGateway>(message).value());
+    const auto deliver = [this, link, decoded = decode_message<wire::ToGateway>(message).value()] {
+        bench_.on_message(*this, link, decoded);
+    };
+    const Duration lag = bench_.gateways[number(link)].lag_to;
+    lag > 0us ? bench_.after(lag, deliver) : deliver();
 }
 
 std::vector<FlowStatus> Seat::marks(FlowId flow) const {

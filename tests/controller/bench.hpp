@@ -62,6 +62,7 @@ struct FakeGateway {
     bool ready = true;
     bool gives_date = true;
     bool loses_commands = false;
+    Duration lag_to{};  ///< Of all that controllers send it.
     std::optional<Duration> route_cost;
     std::optional<Duration> route_bound;
     std::vector<wire::Command> commands;

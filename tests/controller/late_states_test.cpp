@@ -22,6 +22,15 @@ struct LateStates : testing::Test, Bench {
         }
         return now - began;
     }
+    Duration trial_after_a_second(const std::function<void()>& outage) {
+        Seat& seat = add({pressure});
+        admit(seat, pressure);
+        outage();
+        repeat(19, 1s, [&](int) { sample(pressure); });
+        outage();
+        EXPECT_EQ(seat.marks(pressure).size(), 2);
+        return time_to_change(seat, pressure, 1s, [&](int) { sample(pressure); });
+    }
 };
 
 // The reading that is sent as the loss begins is known to be lost only after its deadline.
@@ -39,7 +48,7 @@ TEST_F(LateStates, KnownIssueASensorThatIsHeardButLosesEveryReadingIsMarkedUpToI
     expect_known_issue(to_ms(took), {.right = Le(2000), .at_worst = Le(2000 + to_ms(spec.deadline))});
 }
 
-TEST_F(LateStates, KnownIssueASlowValveThatLosesEveryCommandIsReadmittedBetweenTwo) {
+TEST_F(LateStates, ASlowValveThatLosesEveryCommandStaysOutUntilOneIsConfirmed) {
     spec_of(valve).period = spec_of(valve).min_period = 2min;
     Seat& seat = add({valve});
     run_for(10s);
@@ -51,19 +60,50 @@ TEST_F(LateStates, KnownIssueASlowValveThatLosesEveryCommandIsReadmittedBetweenT
         run_for(3s);
     }
     ASSERT_EQ(seat.state(valve), FlowState::degraded);
-    const Duration stayed_out = time_to_change(seat, valve, 1s, [](int) {});
-    expect_known_issue(to_seconds(stayed_out), {.right = Eq(60), .at_worst = testing::Ge(40)});
+    run_for(2min);
+    EXPECT_EQ(seat.state(valve), FlowState::degraded);
+    for (FakeGateway& gateway : gateways) gateway.loses_commands = false;
+    command(seat);
+    run_for(3s);
+    EXPECT_EQ(seat.state(valve), FlowState::admitted);
+}
+
+TEST_F(LateStates, TheTrialAfterASecondFreezeTakesEightSeconds) {
+    EXPECT_LE(trial_after_a_second([&] { run_for(3s); }), 9s);
 }
 
 TEST_F(LateStates, KnownIssueTheTrialAfterASecondSilenceTakesHalfAMinute) {
-    Seat& seat = add({pressure});
-    admit(seat, pressure);
-    run_for(3s);
-    repeat(19, 1s, [&](int) { sample(pressure); });
-    run_for(3s);
-    ASSERT_EQ(seat.marks(pressure).size(), 2);
-    const Duration took = time_to_change(seat, pressure, 1s, [&](int) { sample(pressure); });
+    const Duration took = trial_after_a_second([&] { repeat(3, 1s, [&](int) { sample(pressure, std::nullopt); }); });
     expect_known_issue(to_seconds(took), {.right = Le(9), .at_worst = Le(31)});
+}
+
+/// A sensor whose file allows a faster pace than the lists do, so that it tells of no excess itself.
+struct OldPace : LateStates, testing::WithParamInterface<int> {
+    void readings(Duration span, Duration gap) {
+        repeat(static_cast<int>(span / 40ms), 40ms,
+               [&](int i) { i % (gap / 40ms) == 0 ? arrive(level, next_serial[level]++, now) : prove(level); });
+    }
+};
+INSTANTIATE_TEST_SUITE_P(Milliseconds, OldPace, testing::Values(40, 1000, 3000));
+
+TEST_P(OldPace, StaysOverRateUntilItKeepsItsRate) {
+    Seat& seat = add({level});
+    readings(20s, 4s);
+    ASSERT_EQ(seat.state(level), FlowState::admitted);
+    readings(5min, std::chrono::milliseconds(GetParam()));
+    ASSERT_EQ(seat.marks(level).size(), 1);
+    EXPECT_EQ(seat.controller.status(level).cause, Cause::over_rate);
+    EXPECT_THAT(seat.controller.status(level).reason, testing::HasSubstr("LT-1.device"));
+    readings(20s, 4s);
+    EXPECT_EQ(seat.state(level), FlowState::admitted);
+}
+
+TEST_F(LateStates, ReadingsThatWereHeldUpTogetherAreNotOverRate) {
+    spec_of(level).period = spec_of(level).min_period = 20ms;
+    const Seat& seat = add({level});
+    repeat(3000, 20ms, [&](int i) { sample(level, (40 - i % 40) * 20ms); });
+    EXPECT_EQ(seat.state(level), FlowState::admitted);
+    EXPECT_THAT(seat.marks(level), testing::IsEmpty());
 }
 
 TEST_F(LateStates, KnownIssueAReadingFromJustBeforeAClosingIsDropped) {

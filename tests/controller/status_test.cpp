@@ -256,7 +256,8 @@ TEST_F(Status, ASuccessorAnswersOnlyForWhatWasSentBeforeAMark) {
 TEST_F(Status, ASensorThatIsALittleOverItsRateIsChargedAtTheRateThatItKeeps) {
     directory.flows[0].spec.q = 0.99;
     Seat& strict = add({pressure});
-    run_clean(500, 43ms);
+    run_clean(460, 50ms);
+    run_clean(40, 43ms);
     ASSERT_EQ(strict.state(pressure), FlowState::admitted);
     repeat(21, 43ms, [&](int i) { EXPECT_TRUE(i < 20 || strict.state(pressure) == FlowState::degraded); });
 }
@@ -683,7 +684,7 @@ TEST_F(Status, TheCalmThatEndsTheWaitGrowsWithTheTimeBetweenTheMarks) {
         const std::size_t earlier = seat.marks(pressure).size();
         for (int outage = 0; outage < 2; ++outage) {
             run_clean(seconds_apart - 2, 1s);
-            run_for(2s);
+            repeat(2, 1s, [&](int) { sample(pressure, std::nullopt); });
         }
         ASSERT_EQ(seat.marks(pressure).size(), earlier + 2);
         run_clean(seconds_of_calm - 1, 1s);

@@ -103,12 +103,41 @@ TEST_F(WiredFaults, GatewaysThatWentDuringAPauseAreBlamedSoonAfter) {
     EXPECT_THAT(seat.statuses.back().reason, HasSubstr("the gateways' power"));
 }
 
-TEST_F(WiredFaults, KnownIssueASlowValveStaysAdmittedWhenTheWireSlowsDown) {
+TEST_F(WiredFaults, AnIdleValveIsMarkedInTimeWhenTheWireSlowsDownAndReturnsAfter) {
     Seat& seat = add({valve});
     admit(seat, valve);
-    wire_lag = directory.flows[number(valve)].spec.deadline + 30ms;
-    repeat(20, 100ms, [&](int) { prove(valve); });
-    expect_known_issue(seat.marks(valve).size(), {.right = 1, .at_worst = 0});
+    for (FakeGateway& gateway : gateways) gateway.lag_to = 90ms;
+    run_for(2s);
+    ASSERT_EQ(seat.marks(valve).size(), 1);
+    EXPECT_EQ(seat.marks(valve)[0].cause, Cause::path_too_slow);
+    EXPECT_THAT(seat.marks(valve)[0].reason, HasSubstr("wired network"));
+    for (FakeGateway& gateway : gateways) gateway.lag_to = 20ms;
+    run_for(4s);
+    EXPECT_EQ(seat.state(valve), FlowState::admitted);
+}
+
+// Commands lose that time only once the controller's last good reading of the gateway's clock is too old.
+TEST_F(WiredFaults, AnIdleValveIsMarkedOnceASlowWireBackCostsItsCommandsTheirTime) {
+    Seat& seat = add({valve});
+    admit(seat, valve);
+    wire_lag = 90ms;
+    run_for(4s);
+    EXPECT_EQ(seat.state(valve), FlowState::admitted);
+    command(seat);
+    EXPECT_GT(gateways[0].commands.back().expires, now + 50ms);
+    run_for(3s);
+    EXPECT_EQ(seat.controller.status(valve).cause, Cause::path_too_slow);
+}
+
+TEST_F(WiredFaults, CommandsLeaveAGatewayWhoseWireIsSlow) {
+    Seat& seat = add({valve});
+    admit(seat, valve);
+    gateways[0].lag_to = 90ms;
+    run_for(2s);
+    command(seat);
+    run_for(1s);
+    EXPECT_EQ(gateways[1].commands.size(), 1);
+    EXPECT_THAT(seat.marks(valve), testing::IsEmpty());
 }
 
 }  // namespace

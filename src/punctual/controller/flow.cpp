@@ -81,6 +81,7 @@ void Flow::on_device_stopped(Instant after) {
     // A promise since then belongs to the stretch that followed.
     if (admission_.state() != FlowState::degraded || admission_.admitted_from() > after) return;
     stretches_.clear();
+    ledger_.on_device_stopped();
     save();
 }
 
@@ -114,6 +115,7 @@ void Flow::adopt(const FlowSpec& spec) {
         ledger_.reset(spec.q);
         stretches_ = Stretches(spec.q);
     }
+    if (spec.min_period != spec_.min_period) pace_.forget_excess();
     spec_ = spec;
     spec_.min_period = std::clamp(spec.min_period, 1us, std::max(spec.period, 1us));
     spec_.period = std::max(spec.period, spec_.min_period);
@@ -233,7 +235,7 @@ Cause Flow::own_trouble(Lookout& lookout) {
     // Heartbeats need no disk and have no deadline, so they also come by a gateway that can deliver nothing in time.
     const std::optional<Address> gateway = around_.outages.gateway_of(spec_.device);
     if (gateway && around_.gateways.stores_nothing(lookout, *gateway)) return Cause::device_silent;
-    if (around_.too_far_gateway(spec_) != nullptr) return Cause::missing;
+    if (around_.too_far_gateway(spec_, path_.gateway()) != nullptr) return Cause::missing;
     const bool admitted = admission_.admitted();
     // What a gateway takes with it says nothing of the path that is left. It still costs budget and balance.
     const bool failing_over = admitted && around_.gateways.failing_over(around_.now);
@@ -241,6 +243,7 @@ Cause Flow::own_trouble(Lookout& lookout) {
     const Cause verdict = path_.trouble(lookout, spec_.direction, admitted, failing_over);
     if (verdict == Cause::no_route && admission_.state() == FlowState::pending) warnings_.await_path(around_.now);
     if (admitted && is_forecast(verdict) && pace_.last() > timing::telling_pace && path_.has_leapt()) path_.believe();
+    if (!lookout.passed(pace_.over_rate_until())) return Cause::over_rate;
     if (verdict != Cause::none && !refutes(verdict)) return verdict;
     if (warnings_.at_bad_hop(lookout, silence_.accounted_until(), around_.config.lateness)) return Cause::weak_link;
     calm_only_ = calm_only_ && admitted && budget_left() < reserve(budget_);
@@ -379,6 +382,7 @@ void Flow::follow_pace(Instant sent, std::int64_t messages, std::optional<Serial
 
 void Flow::count_on_time(Instant sent, Duration delay) {
     path_.on_time(spec_.q, admission_.admitted());
+    pace_.charge(sent, around_.now, 1);
     on_counted(1, 0);
     delays_.add(around_.now, spec_, delay);
     if (admission_.promised(sent)) {
@@ -395,6 +399,7 @@ void Flow::count_on_time(Instant sent, Duration delay) {
 void Flow::count_missed(const MissRun& run) {
     const std::int64_t promised = run.promised_at_most;
     path_.missed(run.at_least);
+    pace_.charge(run.sent_after, around_.now, run.at_least);
     warnings_.on_misses(run.sent_after, std::min(around_.now, run.last_sent), run.at_least, promised > 0);
     on_counted(run.at_least, promised);
     if (!admission_.admitted())
@@ -471,8 +476,8 @@ FlowStatus Flow::status() const {
 }
 
 Diagnosis Flow::diagnose() const {
-    return control::diagnose({admission_.cause(), admission_.admitted_until(), lease_.heard()}, spec_, around_,
-                             diagnosis_);
+    return control::diagnose({admission_.cause(), admission_.admitted_until(), lease_.heard(), path_.gateway()}, spec_,
+                             around_, diagnosis_);
 }
 
 void Flow::review_culprit() {

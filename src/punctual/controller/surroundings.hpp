@@ -118,10 +118,10 @@ struct Surroundings {
         const std::optional<Address> gateway = outages.gateway_of(device);
         return gateway ? gateways.find(*gateway) : nullptr;
     }
-    /// The sensor's gateway, if the wire from there is enough to make every reading late.
-    [[nodiscard]] const GatewayLink* too_far_gateway(const FlowSpec& flow) const {
-        const GatewayLink* link = flow.direction == Direction::up ? gateway_of(flow.device) : nullptr;
-        return link != nullptr && link->lag.least() > flow.deadline ? link : nullptr;
+    /// The flow's gateway, if its wire is enough to make every message late. A valve's is its `way_down`.
+    [[nodiscard]] const GatewayLink* too_far_gateway(const FlowSpec& flow, std::optional<Address> way_down) const {
+        const GatewayLink* link = way_down ? gateways.find(*way_down) : gateway_of(flow.device);
+        return link != nullptr && link->lag.least(flow.direction) > flow.deadline ? link : nullptr;
     }
     [[nodiscard]] bool observer() const { return config.role == ControllerRole::observer; }
     /// The gateways', by which history is dated.

@@ -8,6 +8,9 @@ namespace {
 // A pace counts once this many more messages have kept it than not.
 constexpr int pace_votes = 3;
 constexpr int alarm_gaps = 8;
+// Both are no stricter than a device is with itself, so a sensor that has its current file always knows first.
+constexpr double rate_tolerance = 1.1;
+constexpr int burst_readings = 8;
 
 }  // namespace
 
@@ -15,6 +18,7 @@ bool Pace::follow(Instant sent, std::int64_t messages, std::optional<Serial> ser
     const Duration before = declared();
     const Duration gap = (sent - std::exchange(last_sent_, sent)) / messages;
     const auto is_of_life = [&](Serial nth) { return serial && *serial % serial_block == nth; };
+    if (is_of_life(0)) forget_excess();
     if (is_of_life(0) && gap < spec_.period) return false;
     last_ = gap;
     // Jitter about one limit would pass for an alarm that keeps beginning and ending.
@@ -25,6 +29,16 @@ bool Pace::follow(Instant sent, std::int64_t messages, std::optional<Serial> ser
     fast_running_ = fast ? std::min(fast_running_ + 1, alarm_gaps) : 0;
     if (declared() < before) sharp_ = last_ < spec_.period / 2;
     return declared() != before;
+}
+
+void Pace::charge(Instant sent_after, Instant now, std::int64_t readings) {
+    if (readings == 0 || spec_.direction == Direction::down) return;
+    const Duration cost = scaled(spec_.min_period, 1 / rate_tolerance);
+    const Duration longest_gap = (now - std::exchange(excess_.last_sent_after, sent_after)) / readings;
+    const Instant paid_until = std::max(excess_.paid_until, sent_after) + std::min(readings, window_messages) * cost;
+    const Instant limit = now + burst_readings * spec_.min_period;
+    excess_.paid_until = std::min(paid_until, limit);
+    if (paid_until > limit) excess_.until = now + std::min(cost, 2 * longest_gap) + notice;
 }
 
 bool Pace::in_alarm() const { return fast_running_ == alarm_gaps; }

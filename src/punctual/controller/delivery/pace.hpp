@@ -19,6 +19,13 @@ public:
     /// Messages were only this far apart. The device was last heard at `heard`.
     void told_of_gap(Instant at, Duration gap, Instant heard);
 
+    /// So many further readings were sent, between `sent_after` and `now`.
+    void charge(Instant sent_after, Instant now, std::int64_t readings);
+    /// Its `min_period` has changed, so earlier readings say nothing of whether it keeps that.
+    void forget_excess() { excess_ = {}; }
+
+    /// Until when it is taken to send faster than `min_period`. A device polices only the rate in its own file.
+    [[nodiscard]] Instant over_rate_until() const { return excess_.until; }
     /// Its last pace, within what it has declared.
     [[nodiscard]] Duration last() const { return std::clamp(last_, spec_.min_period, spec_.period); }
     /// When the `nth` message from now on should be sent, at that pace.
@@ -49,6 +56,11 @@ private:
         Instant stands_until = long_ago;  ///< By the time of the latest news.
         bool again = false;
     } told_;
+    struct {
+        Instant paid_until = long_ago;  ///< When its readings so far would have ended, at the rate that is allowed.
+        Instant last_sent_after = long_ago;
+        Instant until = long_ago;
+    } excess_;
 };
 
 }  // namespace punctual::control

@@ -15,7 +15,8 @@ std::optional<RoutesDown::Choice> RoutesDown::best(Instant now, const GatewayLin
     for (const Route& route : routes_) {
         const GatewayLink* gateway = gateways.find(route.gateway);
         if (gateway == nullptr || !gateway->answering(now) || now - route.told > timing::way_down_life) continue;
-        const std::tuple rank{!gateway->prompt(now), route.path.verdict != Verdict::fits, route.cost, route.gateway};
+        const Duration cost = route.cost + gateway->lag.least(Direction::down);
+        const std::tuple rank{!gateway->prompt(now), route.path.verdict != Verdict::fits, cost, route.gateway};
         if (best && best_rank < rank) continue;
         best = Choice{gateway, route.path};
         best_rank = rank;

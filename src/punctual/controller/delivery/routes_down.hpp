@@ -15,7 +15,7 @@ public:
     };
 
     void on_route(Instant now, Address gateway, const wire::RouteDown& route);
-    /// The cheapest, of gateways that are prompt and paths that fit if there are any such.
+    /// The cheapest with its wire, of gateways that are prompt and paths that fit if there are any such.
     [[nodiscard]] std::optional<Choice> best(Instant now, const GatewayLinks& gateways) const;
     /// Whether any of these gateways offers one.
     [[nodiscard]] bool any_from(Instant now, const auto& gateways) const {

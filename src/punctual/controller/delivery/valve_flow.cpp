@@ -47,6 +47,8 @@ constexpr Duration receipt_rounding = 6ms;
 
 // A sound flow has to be back within a minute, whatever its period.
 constexpr Duration longest_wait_for_a_command = 45s;
+// So many in a row, of a valve that is heard and has a way, show a fault that only another command can show to be over.
+constexpr int misses_beyond_bad_luck = 2;
 // For this long after a valve has got its file, the commands that it refused explain its mark.
 constexpr Duration refusals_memory = 60s;
 
@@ -275,8 +277,10 @@ void ValveFlow::settle(Lookout& lookout) {
         }
         add_to_window(first.promised && first.outcome != CommandOutcome::confirmed);
         if (first.outcome == CommandOutcome::confirmed) {
+            unexplained_misses_ = 0;
             count_on_time(first.issued, first.delay);
         } else {
+            if (first.issued > in_reach_since_) ++unexplained_misses_;
             last_missed_issued_ = first.issued;
             count_missed({first.issued, 1, first.promised ? 1 : 0});
         }
@@ -284,7 +288,12 @@ void ValveFlow::settle(Lookout& lookout) {
     silence().account_until(around().now);
     if (accounts_.settle(around().others) && charge_.held()) save();
     review_charge(lookout);
-    review_route();
+    if (!review_route() || lookout.passed(lease().end())) {
+        in_reach_since_ = never;
+        unexplained_misses_ = 0;
+    } else {
+        in_reach_since_ = std::min(in_reach_since_, around().now);
+    }
 }
 
 void ValveFlow::add_to_window(bool missed) {
@@ -409,6 +418,7 @@ void ValveFlow::take_charge() {
 
 std::optional<RoutesDown::Choice> ValveFlow::review_route() {
     auto route = routes_.best(around().now, around().gateways);
+    path().set_gateway(route ? std::optional(route->gateway->gateway) : std::nullopt);
     if (route) {
         path().on_report(around().now, route->path);
     } else {
@@ -476,8 +486,9 @@ std::int64_t ValveFlow::doubted(Lookout& lookout) const {
 bool ValveFlow::up_to_date() const {
     if (unreadable_) return false;
     // A miss is found only after the shortest trial would be over. So a later command must show that the way works.
+    const bool seems_sound = unexplained_misses_ < misses_beyond_bad_luck;
     const Instant next_command =
-        std::min(pace().expected(1) + spec().period, last_issued_ + longest_wait_for_a_command);
+        std::min(pace().expected(1) + spec().period, seems_sound ? last_issued_ + longest_wait_for_a_command : never);
     if (last_missed_issued_ > last_confirmed_issued_ && around().now <= next_command) return false;
     // The oldest command without an outcome may be a miss that has yet to be counted.
     const Duration patience = spec().deadline + std::max(spec().period, bundled_receipt);

@@ -119,6 +119,8 @@ private:
     Instant readable_again_ = long_ago;  ///< When `unreadable_` ended, unless the flow has been admitted since.
     Instant last_issued_ = long_ago;
     Instant last_missed_issued_ = long_ago;
+    Instant in_reach_since_ = never;       ///< Since when it has been heard and has had a way.
+    std::int64_t unexplained_misses_ = 0;  ///< In a row, of commands that were issued since then.
     Instant last_confirmed_issued_ = long_ago;
     std::optional<Serial> reached_;  ///< This controller's next serial, when it was last in charge.
     MissWindow window_;              ///< This controller's own misses.

@@ -57,7 +57,7 @@ std::optional<GatewayFault> fault_of(const Symptom& symptom, const FlowSpec& spe
     if (disk && (outage == nullptr || (out != nullptr && out->prompt(around.now))))
         return GatewayFault{Cause::slow_disk, *disk};
     if (outage != nullptr) return GatewayFault{Cause::gateway_lost, outage->gateway};
-    const GatewayLink* far = around.too_far_gateway(spec);
+    const GatewayLink* far = around.too_far_gateway(spec, symptom.way_down);
     if (far != nullptr && is_of_the_path(symptom.cause)) return GatewayFault{Cause::path_too_slow, far->gateway};
     return std::nullopt;
 }

@@ -9,9 +9,10 @@ namespace punctual::control {
 
 /// A flow that is degraded or refused.
 struct Symptom {
-    Cause cause = Cause::none;  ///< The rule that fired.
-    Instant since;              ///< When it was last admitted; long ago if it never was.
-    Instant heard;              ///< Its device's last sign of life.
+    Cause cause = Cause::none;        ///< The rule that fired.
+    Instant since;                    ///< When it was last admitted; long ago if it never was.
+    Instant heard;                    ///< Its device's last sign of life.
+    std::optional<Address> way_down;  ///< The gateway that a valve's commands go through.
 };
 
 /// What ails the gateway that the flow's device was last heard through, at this moment.

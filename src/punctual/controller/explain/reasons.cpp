@@ -115,8 +115,10 @@ std::string reason(const FlowStatus& status, const FlowSpec& spec, const Surroun
             return fmt::format(
                 "{} has no room for all its flows, and this one gave way: slow others there, or add a gateway", path);
         case Cause::over_rate:
-            return fmt::format("{} has messages more often than every {:g} ms: fix the sender, or lower min_period_ms",
-                               device, to_ms(spec.min_period));
+            return fmt::format(
+                "{0} has messages more often than every {1:g} ms: give it the current {0}.device, fix the sender, or "
+                "lower min_period_ms",
+                device, to_ms(spec.min_period));
         case Cause::missing:
             return fmt::format(
                 "more than {:g}% of its messages miss {:g} ms on {}: look for interference or overload, or add a "
@@ -163,7 +165,8 @@ std::string reason(const GatewayFault& fault, const FlowSpec& spec, const Surrou
     }
     if (fault.cause == Cause::path_too_slow) {
         return fmt::format(
-            "the way from {} to the controller alone takes over {:g} ms: check the wired network between them, and the "
+            "the way between {} and the controller alone takes over {:g} ms: check the wired network between them, and "
+            "the "
             "load on their hosts",
             gateway, to_ms(spec.deadline));
     }

@@ -20,6 +20,8 @@ public:
     /// News may come out of order; `at` is when it held.
     void on_report(Instant at, const PathReport& report);
     void on_verdict(Instant at, Cause cause);
+    /// Commands go through this gateway, if any has a way.
+    void set_gateway(std::optional<Address> gateway) { gateway_ = gateway; }
     /// A message says only whether the flow fitted.
     void on_message(Instant at, bool fits);
     /// A bad verdict is repeated every second, so it lapses if the device is heard for longer without it.
@@ -38,12 +40,14 @@ public:
     /// An admitted flow is given a moment for the verdict to change back, as it often does when a load begins.
     /// While a gateway is `failing_over`, verdicts on links concern paths that have not been in use.
     Cause trouble(Lookout& lookout, Direction direction, bool admitted, bool failing_over) const;
+    [[nodiscard]] std::optional<Address> gateway() const { return gateway_; }
     [[nodiscard]] bool weak() const { return cause_ == Cause::weak_link; }
     [[nodiscard]] bool shed() const { return cause_ == Cause::shed; }
     [[nodiscard]] const std::optional<PathReport>& report() const { return report_; }
 
 private:
     std::optional<PathReport> report_;
+    std::optional<Address> gateway_;
     Instant report_at_ = long_ago;
     Cause cause_ = Cause::none;
     Instant verdict_at_ = long_ago;
