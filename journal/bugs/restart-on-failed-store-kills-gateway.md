@@ -18,3 +18,7 @@ A cure has to let the deputy keep the counter, and all of its duties, until the 
 A store that begins to hang after that last check, or as it is closed, holds the restart up, and that goes on later without a new check. The gateway serves meanwhile. A close that has begun can't be taken back: the thread that hangs still has the store.
 
 **Tests.** `test_failed_disk.py`: `test_a_restart_is_refused_*`, `test_a_restart_is_given_up_*`, `test_a_restart_that_is_caught_*` and `test_a_restart_outlasts_a_short_*`; `Standing.ADiskWhoseSyncHangsIsNotFitForARestart`. `test_known_issue_a_restart_outlasts_a_long_*` and `test_known_issue_a_restart_is_given_up_*` are expected to fail.
+
+**A long failure is now outlasted too.** The deputy serves for as long as the new program can't open the store. After a second it reads the folder and serves the metrics, and it takes further boot counts on its peers' record, which used to end it. A signal to stop ends both in order. A `place` that can't be read or written only makes the gateway join afresh.
+A store that hangs as it is closed can't be taken back, since its thread is stuck in the kernel. The gateway serves on with its peers' disks, `restart` says so after 5 s, and the restart ends once the disk answers.
+Tests: `test_a_restart_outlasts_a_long_failure_*`, `test_it_stops_in_order_*` and `test_it_serves_on_and_restarts_later_*`.

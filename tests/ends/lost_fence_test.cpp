@@ -128,23 +128,6 @@ TEST_F(RivalTerms, AValveWhoseControllerIsSilentEndsTheTermThatItRefuses) {
     EXPECT_EQ(gateway.proofs.back().next_serial, of_term(1, 0, 10));
 }
 
-using FailedFlash = LostFence;
-
-TEST_F(FailedFlash, KnownIssueStopsASensorWhenItsSerialsEnterANewBlock) {
-    device_counter = &bare;
-    open(sensor_flow);
-    restart();
-    for (Serial sent = 1; sent < serial_block; ++sent) device->send(now, sensor_flow.id, numbered(sent));
-    bare.fails = true;
-    std::string error;
-    try {
-        device->send(now, sensor_flow.id, numbered(0));
-    } catch (const std::runtime_error& thrown) {
-        error = thrown.what();
-    }
-    expect_known_issue(error, {.right = testing::IsEmpty(), .at_worst = testing::HasSubstr("worn out")});
-}
-
 using SwappedFlows = LostFence;
 
 TEST_F(SwappedFlows, AValveTakesNoCommandOfAnotherFlowThatHasItsNumber) {

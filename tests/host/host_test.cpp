@@ -31,6 +31,29 @@ TEST(BootCounterFile, NeverGoesBackAndHasOneUser) {
     EXPECT_EQ(BootCounterFile(path).read(), 3);
 }
 
+TEST(BootCounterFile, StoresAPreparedValueAheadAndKeepsItBesideAFence) {
+    const ScratchFolder scratch;
+    const auto path = scratch.path() / "1.boot";
+    BootCounterFile counter(path);
+    counter.write(1);
+    counter.prepare(2);
+    counter.write_fence(FlowId{3}, 7);
+    EXPECT_EQ(counter.read(), 1);
+    EXPECT_EQ(read_boot_count(path), 2);
+    counter.let_go();
+    EXPECT_NO_THROW(counter.write(2));
+}
+
+TEST(BootCounterFile, OutlivesANoteThatCannotBeRemovedAndRemovesItLater) {
+    const ScratchFolder scratch;
+    BootCounterFile counter(scratch.path() / "1.boot");
+    create_directories(scratch.path() / "1.note/obstacle");
+    EXPECT_NO_THROW(counter.write_note(77));
+    remove(scratch.path() / "1.note/obstacle");
+    counter.clear_stale_note();
+    EXPECT_FALSE(exists(scratch.path() / "1.note"));
+}
+
 TEST(BootCounterFile, SharesNoValueWithTheNextStartOnceItHasLetGo) {
     const ScratchFolder scratch;
     BootCounterFile old(scratch.path() / "1.boot");

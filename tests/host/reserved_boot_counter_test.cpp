@@ -61,7 +61,7 @@ TEST_F(ReservedCount, OutlivesAFailingDisk) {
     EXPECT_TRUE(eventually([&] { return disk.value > 9; }));
 }
 
-TEST_F(ReservedCount, SharesNoValueWithTheNextStartOnceItIsGivenBack) {
+TEST_F(ReservedCount, LeavesTheDiskToTheNextStartOnceItIsGivenBack) {
     counter.write(8);
     disk.failing = true;
     ASSERT_TRUE(eventually([&] { return counter.give_back() || disk.tries > 3; }));
@@ -71,7 +71,12 @@ TEST_F(ReservedCount, SharesNoValueWithTheNextStartOnceItIsGivenBack) {
     EXPECT_EQ(disk.value, 9);
     EXPECT_EQ(counter.read(), 9);
     counter.write(9);
-    EXPECT_THROW(counter.write(10), std::runtime_error);
+    const int tries = disk.tries;
+    counter.write(10);
+    counter.renew();
+    EXPECT_EQ(counter.read(), 10);
+    EXPECT_EQ(disk.tries, tries);
+    EXPECT_EQ(disk.value, 9);
 }
 
 TEST_F(ReservedCount, HasItsReserveAgainOnceItIsTakenBack) {

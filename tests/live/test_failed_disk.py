@@ -10,8 +10,18 @@ import time
 import urllib.request
 from pathlib import Path
 
-from known_issue import equal_to, expect_known_issue
 from live_plant import FLOWS, ServingTest, eventually
+
+
+class DevicesDisk(ServingTest):
+    def test_devices_run_on_while_a_file_cannot_be_looked_at(self) -> None:
+        self.run_plant("--without", "PT-1")
+        devices = self.start("devices", self.state / "devices", "PT-1")
+        eventually(lambda: self.readings("PT-1"))
+        (self.state / "devices/loop").symlink_to("PT-1.device")
+        (self.state / "devices/loop").replace(self.state / "devices/PT-1.device")
+        self.assertRaises(subprocess.TimeoutExpired, devices.wait, 3)
+        eventually(lambda: self.readings("PT-1"))
 
 
 class FailedDisk(ServingTest):
@@ -65,14 +75,14 @@ class FailedDisk(ServingTest):
             self.assertIn("goes on as it was", self.await_words("waits for its disk|kept its place|goes on as it was"))
         eventually(lambda: "kept its place" in self.attempt("restart", self.folder)[0]["text"])
 
-    def test_known_issue_a_restart_is_given_up_if_the_store_hangs_as_it_is_closed(self) -> None:
+    def test_it_serves_on_and_restarts_later_if_the_store_hangs_as_it_is_closed(self) -> None:
         eventually(lambda: self.has_metric("serving"))
         # Closing the store opens this file, and nobody reads the pipe.
         os.mkfifo(self.folder / "disk/reserve")
-        self.gateway.send_signal(signal.SIGUSR2)
-        said = self.await_words("waits for its disk|goes on as it was")
-        self.assertIsNone(self.gateway.poll())
-        expect_known_issue("goes on as it was" in said, right=equal_to(True), at_worst=equal_to(False))
+        self.assertIn("restarts once its own answers", self.attempt("restart", self.folder)[0]["text"])
+        eventually(lambda: self.has_metric("serving") and self.has_metric("trouble"))
+        with open(self.folder / "disk/reserve", "rb"):
+            self.await_words("kept its place")
 
     def fail_once_it_is_checked(self) -> Path:
         """Opening the store removes `reserve`, which no write and no check touches. Returns what prevents that."""
@@ -87,12 +97,20 @@ class FailedDisk(ServingTest):
         self.fail_once_it_is_checked().rmdir()
         self.await_words("kept its place")
 
-    def test_known_issue_a_restart_outlasts_a_long_failure_after_the_store_is_closed(self) -> None:
+    def test_a_restart_outlasts_a_long_failure_after_the_store_is_closed(self) -> None:
+        client = self.punctual("credential", "dcs").strip()
+        eventually(lambda: self.readings("--access", client))
+        obstacle = self.fail_once_it_is_checked()
+        (self.folder / "revoked.txt").write_text("dcs\n")
+        self.assertRaises(subprocess.TimeoutExpired, self.gateway.wait, 60)
+        eventually(lambda: self.has_metric("serving") and self.has_metric("trouble"))
+        self.assertFalse(self.readings("--access", client))
+        obstacle.rmdir()
+        self.await_words("kept its place")
+
+    def test_it_stops_in_order_during_such_a_failure(self) -> None:
         self.fail_once_it_is_checked()
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            self.gateway.wait(60)
-        # It gives up with an error, and does not crash.
-        expect_known_issue(self.gateway.returncode, right=equal_to(None), at_worst=equal_to(3))
+        self.finish(self.gateway, interrupt=True)
 
     def test_commands_go_by_the_lists_of_the_others(self) -> None:
         self.fail_writes_beyond(0)

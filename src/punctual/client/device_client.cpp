@@ -73,6 +73,7 @@ struct DeviceClient::Parts {
 
     void check_keys(const std::filesystem::path& file) {
         key_check.set_after(key_check_period);
+        if (auto* kept = dynamic_cast<host::BootCounterFile*>(&boot_counter)) kept->clear_stale_note();
         DeviceSetup newer;
         try {
             newer = read_device_setup(file);

@@ -97,8 +97,40 @@ BootCounterFile::BootCounterFile(const std::filesystem::path& path)
 }
 
 void BootCounterFile::write(std::uint64_t value) {
-    if (value != stored_) store(value);
+    try {
+        if (is_preparing()) throw std::runtime_error(path_.string() + ": the disk does not answer");
+        await_prepared();
+        if (value != stored_) store(value);
+    } catch (const std::runtime_error& error) {
+        if (!std::exchange(count_failed_, true))
+            log_line(fmt::format("its boot counter can't be stored: {}", error.what()));
+        throw;
+    }
+    count_failed_ = false;
     value_ = value;
+}
+
+void BootCounterFile::prepare(std::uint64_t value) {
+    if (is_preparing()) return;
+    await_prepared();
+    if (value <= stored_) return;
+    prepared_ = std::async(std::launch::async, [file = net::Descriptor(fcntl(file_.number(), F_DUPFD_CLOEXEC, 0)),
+                                                text = text_of(value, fences_), path = path_, value] {
+        overwrite(file, text, path);
+        return value;
+    });
+}
+
+bool BootCounterFile::is_preparing() const {
+    return prepared_.valid() && prepared_.wait_for(0s) != std::future_status::ready;
+}
+
+void BootCounterFile::await_prepared() const {
+    try {
+        if (prepared_.valid()) stored_ = prepared_.get();
+    } catch (const std::system_error&) {
+        return;  // The next `prepare` or `write` tries again.
+    }
 }
 
 std::uint64_t BootCounterFile::read_note() const {
@@ -109,10 +141,16 @@ std::uint64_t BootCounterFile::read_note() const {
     return rest == fmt::format(" {}", machine_start()) ? value : 0;
 }
 
+void BootCounterFile::clear_stale_note() {
+    if (has_stale_note_) write_note(0);
+}
+
 void BootCounterFile::write_note(std::uint64_t value) {
-    // This works on a full disk too.
-    std::filesystem::remove(note_path(path_));
+    has_stale_note_ = true;
     try {
+        // This works on a full disk too.
+        std::filesystem::remove(note_path(path_));
+        has_stale_note_ = false;
         if (value != 0)
             net::write_private_file(note_path(path_), fmt::format("{} {}", value, machine_start()), net::Sync::no);
     } catch (const std::system_error&) {
@@ -145,6 +183,7 @@ void BootCounterFile::write_fence(FlowId flow, Serial serial) {
 }
 
 void BootCounterFile::store_fence(FlowId flow, Serial serial) const {
+    await_prepared();
     auto line = std::ranges::find(fences_, flow, &Fences::value_type::first);
     // It stays even if the write fails: the file may have grown by it.
     if (line == fences_.end()) line = fences_.emplace(line, flow, 0);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <future>
 #include <utility>
 #include <vector>
 
@@ -25,11 +26,15 @@ public:
     explicit BootCounterFile(const std::filesystem::path& path);
 
     [[nodiscard]] std::uint64_t read() const override { return value_; }
+    /// Throws at once if `prepare` still waits for the disk.
     void write(std::uint64_t value) override;
+    void prepare(std::uint64_t value) override;
     /// The note is in a file beside it. A sync would hold up an alarm's first reading, so there is none, and the note
     /// counts only until the machine itself restarts.
     [[nodiscard]] std::uint64_t read_note() const override;
     void write_note(std::uint64_t value) override;
+    /// Call it now and then. It removes a note that a failing disk has kept from being replaced.
+    void clear_stale_note();
     /// The first reading makes its line, so that a full disk can still take it. It also takes in the fence's own file
     /// of releases up to 0.2.0, and throws std::runtime_error if that is damaged.
     [[nodiscard]] Serial read_fence(FlowId flow) const override;
@@ -39,12 +44,18 @@ public:
 
 private:
     void store(std::uint64_t value);
+    [[nodiscard]] bool is_preparing() const;
+    /// Waits for the write that `prepare` has begun, if any.
+    void await_prepared() const;
     void store_fence(FlowId flow, Serial serial) const;
 
     std::filesystem::path path_;
     net::Descriptor file_;
     std::uint64_t value_ = 0;
-    std::uint64_t stored_ = 0;
+    mutable std::uint64_t stored_ = 0;
+    mutable std::future<std::uint64_t> prepared_;
+    bool has_stale_note_ = false;
+    bool count_failed_ = false;
     bool fence_failed_ = false;
     mutable std::vector<std::pair<FlowId, Serial>> fences_;  ///< In the order of their lines.
 };

@@ -1,24 +1,19 @@
 #include "punctual/host/reserved_boot_counter.hpp"
 
-#include <fmt/core.h>
-
 #include <stdexcept>
 #include <utility>
-
-#include "punctual/host/log_line.hpp"
 
 namespace punctual::host {
 
 void ReservedBootCounter::write(std::uint64_t value) {
     if (value <= value_) return;
-    if (given_back_) throw std::runtime_error("the boot counter has been left to the next start");
     value_ = value;
     renew();
 }
 
 void ReservedBootCounter::renew() {
     const std::uint64_t wanted = value_ + (giving_back_ ? 0 : reserve);
-    if (idle() && safe_ != wanted) store(wanted);
+    if (!given_back_ && idle() && safe_ != wanted) store(wanted);
 }
 
 bool ReservedBootCounter::give_back() {
@@ -40,8 +35,8 @@ bool ReservedBootCounter::idle() {
     try {
         safe_ = storing_.get();
         failed_ = false;
-    } catch (const std::exception& error) {
-        if (!std::exchange(failed_, true)) log_line(fmt::format("its boot counter can't be stored: {}", error.what()));
+    } catch (const std::exception&) {
+        failed_ = true;
     }
     return true;
 }

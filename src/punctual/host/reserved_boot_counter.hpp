@@ -25,7 +25,7 @@ public:
     /// Call it now and then. It tries again after a failure.
     void renew();
     /// Takes one more value, and gives back the rest of the reserve, so that the next start reads this one's last.
-    /// Call it until it returns true. Then no other thread runs, and writing any higher value throws.
+    /// Call it until it returns true. Then no other thread runs, and only the peers record higher values.
     bool give_back();
     /// Undoes that, for a process that goes on after all. No other start may have read the counter.
     void take_back();

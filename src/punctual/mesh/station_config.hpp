@@ -14,8 +14,11 @@ public:
     virtual ~BootCounter() = default;
     [[nodiscard]] virtual std::uint64_t read() const = 0;
     /// Keeps all 64 bits, and is durable when it returns. The value never falls. Called at each start, about once in
-    /// 16,000 messages or 65,000 frames, and by the default `write_fence`.
+    /// 16,000 messages or 65,000 frames, and by the default `write_fence`. If it throws a std::exception in a running
+    /// sensor, the flow's readings are dropped, and each tries again.
     virtual void write(std::uint64_t value) = 0;
+    /// Called with each of the last few messages before such a write, so that it can be done in the background.
+    virtual void prepare(std::uint64_t /*value*/) {}
 
     /// Eight more bytes, in which a sensor notes which flows are bursting. Without them, each loss of power costs it
     /// more of its budget. Give the last value written, or 0 if that may have been lost, but never an earlier one.
@@ -42,6 +45,7 @@ public:
     /// The boot count: the counter without such a term.
     [[nodiscard]] std::uint64_t count() const { return read() - fence_bits(); }
     void set_count(std::uint64_t count) { write(fence_bits() | count); }
+    void prepare_count(std::uint64_t count) { prepare(fence_bits() | count); }
 
 private:
     /// A counter with this bit has a term below it, and the count below that.

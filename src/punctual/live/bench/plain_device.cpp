@@ -48,7 +48,7 @@ void PlainDevice::on_fail_safe(Instant /*now*/, FlowId flow, const Payload& payl
 
 void PlainDevice::follow_setup() {
     if (!device_) return;
-    if (!std::filesystem::exists(setup_file_)) {
+    if (std::error_code failure; !exists(setup_file_, failure) && !failure) {
         sensors_.set({});
         device_->set_flows({});
         device_.reset();

@@ -49,6 +49,24 @@ std::set<std::string> take_dialled(const fs::path& file) {
     return names;
 }
 
+std::optional<Buffer> read_place(const fs::path& file) {
+    try {
+        const std::string text = net::read_file(file);
+        return Buffer(text.begin(), text.end());
+    } catch (const std::system_error&) {
+        return std::nullopt;
+    }
+}
+
+/// It is of no use after a power cut, so it needs no sync.
+void keep_place(const fs::path& file, const Buffer& place) {
+    try {
+        net::ReservedFile(file).write(std::string(place.begin(), place.end()));
+    } catch (const std::system_error&) {
+        return;  // The next start joins afresh.
+    }
+}
+
 }  // namespace
 
 GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const GatewaySetup& setup,
@@ -58,6 +76,7 @@ GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const
       name_(setup.gateway.name),
       credential_(access.credential),
       endpoint_(settings.listen.value_or(access.addresses.gateways.at(name_))),
+      metrics_endpoint_(settings.metrics),
       supervisor_(supervisor),
       setup_(folder_, setup),
       secrets_(folder_, setup.plant_key, access.credential.file),
@@ -89,17 +108,20 @@ GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const
     gateway_.on_radio_link(clock.now(), false);
     radios_.watch_link([this](bool up) { gateway_.on_radio_link(waker_.clock().now(), up); });
     wire_.serve(gateway_);
-    if (settings.metrics) metrics_ = std::make_unique<MetricsServer>(*settings.metrics, name_);
-    links_due_.set_after(0s);
     report_disk();
+}
+
+void GatewayNode::open_metrics() {
+    if (metrics_ || !metrics_endpoint_) return;
+    metrics_ = std::make_unique<MetricsServer>(*metrics_endpoint_, name_);
+    links_due_.set_after(0s);
 }
 
 Gateway::Resumption GatewayNode::begin(bool takes_over) {
     Gateway::Resumption resumption{.obstacle = "it had not stopped in good order"};
-    if (fs::exists(folder_ / place_file)) {
-        const std::string text = net::read_file(folder_ / place_file);
-        resumption = gateway_.resume(waker_.clock().now(), Buffer(text.begin(), text.end()), takes_over);
-    }
+    if (const auto left = read_place(folder_ / place_file))
+        resumption = gateway_.resume(waker_.clock().now(), *left, takes_over);
+    open_metrics();
     const net::ReservedFile place(folder_ / place_file);
     place.clear();
     place.reserve(place_bytes);
@@ -174,6 +196,18 @@ bool GatewayNode::put_away(Duration patience) {
     return loop.run_until(closed, patience);
 }
 
+void GatewayNode::serve_as_deputy() {
+    const net::Ticker watch(waker_.loop(), 1s, [this] {
+        follow_folder();
+        try {
+            open_metrics();
+        } catch (const std::runtime_error&) {
+            return;  // Another program has taken the port. The loops matter more.
+        }
+    });
+    waker_.loop().run();
+}
+
 void GatewayNode::leave() {
     net::Loop& loop = waker_.loop();
     loop.run_until([this] { return gateway_.radios_idle(); }, parting_time);
@@ -182,8 +216,7 @@ void GatewayNode::leave() {
     loop.run_until([this] { return gateway_.drained(); }, parting_time);
     loop.poll();
     keep_dialled(folder_ / dialled_file, wire_.dialled_out_of_turn());
-    // It is of no use after a power cut, so it needs no sync.
-    net::ReservedFile(folder_ / place_file).write(std::string(place.begin(), place.end()));
+    keep_place(folder_ / place_file, place);
 }
 
 bool GatewayNode::at_work() const {

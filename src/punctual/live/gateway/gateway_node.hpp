@@ -41,6 +41,8 @@ public:
     /// Frees all that the next start needs in order to load, and ends every other thread. It serves meanwhile, and
     /// can go on afterwards with its peers' disks. False if `patience` ran out, or the loop was stopped.
     bool put_away(Duration patience);
+    /// After that, runs the loop until it is stopped. That takes long if the new program can't open the store.
+    void serve_as_deputy();
     /// Lets go of the radios, passes on what it has heard, and leaves its place in the mesh for the next start.
     void leave();
 
@@ -48,6 +50,7 @@ private:
     [[nodiscard]] UtcTime utc(Instant now) const override;
     void on_drop(FlowId flow, DropReason reason) override;
     bool free_boot_counter(Duration patience);
+    void open_metrics();
     void post(SqliteStore::Answer answer);
     /// Takes in what has changed there, and publishes its metrics and its trouble.
     void follow_folder();
@@ -63,6 +66,7 @@ private:
     std::string name_;
     net::Credential credential_;
     net::Endpoint endpoint_;
+    std::optional<net::Endpoint> metrics_endpoint_;
     SupervisorLink& supervisor_;
     SetupWatch setup_;
     SecretsKeeper secrets_;

@@ -52,11 +52,11 @@ public:
         do serve(node);
         while (!supervisor_.finishing() && !may_restart(node));
 
-        if (node.put_away(supervisor_.finishing() ? stop_patience : restart_patience) && !supervisor_.finishing()) {
+        if (put_away(node) && !supervisor_.finishing()) {
             announce_succession(claim_);
             succession_.begin(loop_);
             supervisor_.disown();
-            loop_.run();
+            node.serve_as_deputy();
         }
         node.leave();
         // The next start is waiting, and freeing a large store's index takes time.
@@ -64,6 +64,22 @@ public:
     }
 
 private:
+    bool put_away(GatewayNode& node) {
+        if (supervisor_.finishing()) return node.put_away(stop_patience);
+        // The folder may be on the disk that hangs.
+        std::future<void> reported;
+        net::Timer overdue(loop_, [&] {
+            const std::string why = "it serves on with its peers' disks, and restarts once its own answers";
+            node.say(why);
+            reported = std::async(std::launch::async, report_restart, folder_, RestartOutcome{false, why});
+        });
+        overdue.set_after(disk_patience);
+        if (node.put_away(restart_patience)) return true;
+        // It has been told to stop, and must not wait for that disk.
+        if (reported.valid()) std::_Exit(0);
+        return false;
+    }
+
     void serve(GatewayNode& node) {
         const auto count = [&](Tally& tally) {
             node.count(tally);

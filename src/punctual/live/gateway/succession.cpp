@@ -6,6 +6,8 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <sstream>
 #include <thread>
 
@@ -21,8 +23,6 @@ namespace {
 constexpr const char* deputy_variable = "PUNCTUAL_DEPUTY";
 constexpr Duration rehearsal_limit = 20s;
 constexpr Duration deputy_limit = 1s;
-// A deputy has no metrics, does not read its folder, and can't raise the boot counter.
-constexpr Duration opening_limit = 10s;
 
 /// They wait while there is no handler for them.
 void mask_signals(int how) {
@@ -30,6 +30,13 @@ void mask_signals(int how) {
     sigemptyset(&signals);
     for (const int signal : {SIGINT, SIGTERM, SIGHUP, restart_signal}) sigaddset(&signals, signal);
     pthread_sigmask(how, &signals, nullptr);
+}
+
+bool is_told_to_stop() {
+    sigset_t pending;
+    sigpending(&pending);
+    return std::ranges::any_of(std::array{SIGINT, SIGTERM, SIGHUP},
+                               [&](int signal) { return sigismember(&pending, signal) == 1; });
 }
 
 bool has_ended(pid_t child, int* status = nullptr) { return waitpid(child, status, WNOHANG) != 0; }
@@ -85,18 +92,22 @@ void Succession::begin(net::Loop& loop) const {
 }
 
 bool Succession::wait_after(const std::runtime_error& error) {
-    static std::optional<net::MachineTime> limit;
+    static std::string last_error;
     if (!living_deputy()) return false;
-    if (!limit) {
-        limit = net::machine_now() + opening_limit;
+    if (std::exchange(last_error, error.what()) != error.what())
         host::log_line(fmt::format("its deputy serves on while it tries its disk again: {}", error.what()));
-    }
     std::this_thread::sleep_for(100ms);
-    return net::machine_now() < *limit;
+    if (!is_told_to_stop()) return true;
+    dismiss_deputy();
+    std::_Exit(0);
 }
 
 void Succession::complete() {
     mask_signals(SIG_UNBLOCK);
+    dismiss_deputy();
+}
+
+void Succession::dismiss_deputy() {
     const std::optional<pid_t> deputy = living_deputy();
     if (!deputy) return;
     kill(*deputy, SIGTERM);

@@ -26,7 +26,7 @@ public:
     /// For the new program, once it has loaded and handles its signals. Returns when the deputy, if any, has ended.
     static void complete();
     /// For the new program. Its disk may have failed since the check, so while the deputy serves, what throws is tried
-    /// again for some seconds.
+    /// again. A signal to stop ends both processes meanwhile.
     static auto patiently(const auto& open) {
         for (;;) {
             try {
@@ -39,6 +39,7 @@ public:
 
 private:
     static bool wait_after(const std::runtime_error& error);
+    static void dismiss_deputy();
 
     std::string program_;
     std::vector<std::string> words_;

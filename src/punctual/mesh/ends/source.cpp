@@ -80,6 +80,8 @@ void Source::review_tenure(Instant now) {
 }
 
 std::optional<PathReport> Source::assess(Instant now) {
+    // It then sends no proof, so that the flow is marked.
+    if (lacks_serials_) return std::nullopt;
     if (now < assess_at_ && path_) return path_;
     assess_at_ = now + assess_gap;
     const bool trickles = gap_ >= trickling_gap && !takes_over(most_for_a_trial_in_rank);
@@ -107,6 +109,8 @@ void Source::report(Instant now, const std::optional<PathReport>& path) {
 void Source::send(Instant now, const Payload& payload) {
     set_meaning(now, payload.label.meaning);
     gap_ = now - std::exchange(offered_at_, now);
+    if (lacks_serials_ && !context_.blocks.allow(next_serial_))
+        return context_.drops.on_drop(flow_.id, DropReason::fenced);
     const bool over_rate = paid_until_ - now > burst_messages * flow_.min_period;
     if (over_rate && std::exchange(over_rate_until_, now + over_rate_memory) <= now) {
         // Each reading that is dropped before the controller knows is a promised miss.
@@ -116,7 +120,7 @@ void Source::send(Instant now, const Payload& payload) {
         spared_ = 0;
     }
     const Serial serial = next_serial_++;
-    context_.blocks.enter(next_serial_ / serial_block);
+    lacks_serials_ = !context_.blocks.allow(next_serial_);
     diary_.on_reading(now);
     if (over_rate && spared_++ >= spared_messages) {
         context_.drops.on_drop(flow_.id, DropReason::over_rate);

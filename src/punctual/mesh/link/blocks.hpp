@@ -30,8 +30,21 @@ public:
     /// Call this before using a number of `block`.
     void enter(std::uint64_t block) {
         if (block <= highest_) return;
-        highest_ = block;
         flash_.set_count(block);
+        highest_ = block;
+    }
+
+    /// The same for a serial. False if the flash has failed, and the serial must not be used.
+    bool allow(Serial serial) {
+        // A restart within these last serials skips a count, which costs an assumed miss.
+        constexpr Serial notice = 64;
+        try {
+            enter(serial / serial_block);
+        } catch (const std::exception&) {
+            return false;
+        }
+        if ((serial + notice) / serial_block > highest_) flash_.prepare_count(highest_ + 1);
+        return true;
     }
 
 private:
