@@ -137,7 +137,7 @@ TEST_F(RestoredState, UsesNoBootCountAgain) {
     EXPECT_GT(host::read_boot_count(counter), 501);
 }
 
-TEST_F(RestoredState, KnownIssueUsesABootCountAgainIfTheRunWasKilled) {
+TEST_F(RestoredState, UsesNoBootCountAgainIfTheRunWasKilled) {
     const std::vector<DeviceEntry>& nodes = plant.directory.devices;
     const Path counter = host::boot_counter_path(state.devices(), nodes.back().address);
     advance_boot_counts(state, nodes);
@@ -145,8 +145,32 @@ TEST_F(RestoredState, KnownIssueUsesABootCountAgainIfTheRunWasKilled) {
     // The device starts, is backed up and restarts. The run is killed, and the backup is restored.
     for (const std::uint64_t count : {backed_up, backed_up + 1, backed_up}) host::BootCounterFile(counter).write(count);
     advance_boot_counts(state, nodes);
-    expect_known_issue(host::read_boot_count(counter),
-                       {.right = testing::Gt(backed_up), .at_worst = testing::Eq(backed_up)});
+    EXPECT_GT(host::read_boot_count(counter), backed_up);
+}
+
+TEST_F(RestoredState, UsesNoBootCountAgainHoweverManyAKilledRunHadUsed) {
+    const std::vector<DeviceEntry>& nodes = plant.directory.devices;
+    const Path counter = host::boot_counter_path(state.devices(), nodes.back().address);
+    advance_boot_counts(state, nodes);
+    const Path copy = outside_copy(state, "boots", "").value();
+    const std::string before = net::read_file(copy);
+    host::BootCounterFile(counter).write(500);
+    for (const BootCountWatch watch(state, nodes, 1ms); net::read_file(copy) == before;) std::this_thread::yield();
+    restore();
+    advance_boot_counts(state, nodes);
+    EXPECT_GT(host::read_boot_count(counter), 500);
+}
+
+TEST_F(RestoredState, SkipsNoBootCountAfterAKillAlone) {
+    const std::vector<DeviceEntry>& nodes = plant.directory.devices;
+    const Path counter = host::boot_counter_path(state.devices(), nodes.back().address);
+    advance_boot_counts(state, nodes);
+    host::BootCounterFile(counter).write(5);
+    const Path copy = outside_copy(state, "boots", "").value();
+    for (const BootCountWatch watch(state, nodes, 1ms); last_write_time(copy) <= last_write_time(counter);)
+        std::this_thread::yield();
+    advance_boot_counts(state, nodes);
+    EXPECT_EQ(host::read_boot_count(counter), 5);
 }
 
 TEST_F(RestoredState, RevokesAClientThatItHasNoFolderOf) {

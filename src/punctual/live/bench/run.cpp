@@ -148,7 +148,9 @@ Report run_plant(const RunSettings& settings, Plant plant, const Scenario& scena
     RunLog log;
     const std::vector<DeviceEntry> nodes = lasting_nodes(settings, plant.directory);
     advance_boot_counts(state, nodes);
+    std::optional<BootCountWatch> watch(std::in_place, state, nodes);
     const RunFigures figures = run_processes(settings, state, plant, scenario, log);
+    watch.reset();
     note_boot_counts(state, nodes);
     keep_revoked_copy(state);
     if (recorder) {

@@ -1,6 +1,7 @@
 #include "punctual/live/provisioning/boot_counts.hpp"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include "punctual/core/boot_margin.hpp"
 #include "punctual/host/boot_counter_file.hpp"
@@ -10,43 +11,90 @@
 namespace punctual::live {
 namespace {
 
+/// More counts than a node can use between two looks of the watch. Each that is skipped costs an assumed miss.
+constexpr std::uint64_t unseen_counts = 4;
+
 struct BootCounts {
     static constexpr std::string_view heading = "punctual boot counts 1\n";
     std::vector<std::uint64_t> by_address;
     static auto fields(auto& self) { return std::tie(self.by_address); }
 };
 
-void update_copy(const StateFolder& state, const std::vector<DeviceEntry>& nodes, const auto& update) {
-    const auto copy = outside_copy(state, "boots", "");
-    if (!copy || nodes.empty()) return;
-    try {
-        BootCounts counts = std::filesystem::exists(*copy) ? host::read_setup<BootCounts>(*copy) : BootCounts{};
-        for (const DeviceEntry& node : nodes) {
-            counts.by_address.resize(std::max<std::size_t>(counts.by_address.size(), number(node.address) + 1));
-            const Path folder = node.role == Role::gateway ? state.gateway(node.name) : state.devices();
-            update(node, host::boot_counter_path(folder, node.address), counts.by_address[number(node.address)]);
-        }
-        net::make_private_folder(copy->parent_path());
-        net::write_private_file(*copy, host::setup_text(counts));
-    } catch (const std::runtime_error& error) {
-        host::log_line(fmt::format("no copy of the boot counts is kept outside the state folder: {}", error.what()));
+/// When the file was last written, or put there. No program that copies files can set this time. 0 if it is absent.
+std::pair<time_t, long> changed_at(const Path& file) {
+    struct stat status {};
+    std::ignore = stat(file.c_str(), &status);
+    return {status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+}
+
+void update_copy(const StateFolder& state, const std::vector<DeviceEntry>& nodes, const Path& copy,
+                 const auto& update) {
+    const BootCounts before = exists(copy) ? host::read_setup<BootCounts>(copy) : BootCounts{};
+    BootCounts counts = before;
+    const auto copied_at = changed_at(copy);
+    bool any_is_newer = false;
+    for (const DeviceEntry& node : nodes) {
+        counts.by_address.resize(std::max<std::size_t>(counts.by_address.size(), number(node.address) + 1));
+        const Path folder = node.role == Role::gateway ? state.gateway(node.name) : state.devices();
+        const Path counter = host::boot_counter_path(folder, node.address);
+        update(node, counter, counts.by_address[number(node.address)]);
+        any_is_newer = any_is_newer || changed_at(counter) >= copied_at;
     }
+    net::make_private_folder(copy.parent_path());
+    if (any_is_newer || counts.by_address != before.by_address) net::write_private_file(copy, host::setup_text(counts));
+}
+
+/// `work` is given the copy, and a file that is there from a run's start until its orderly end. False if it has failed.
+bool with_copy(const StateFolder& state, const std::vector<DeviceEntry>& nodes, bool tells_of_failure,
+               const auto& work) {
+    try {
+        const auto copy = outside_copy(state, "boots", "");
+        if (copy && !nodes.empty()) work(*copy, Path(*copy) += ".running");
+        return true;
+    } catch (const std::runtime_error& error) {
+        if (tells_of_failure)
+            host::log_line(
+                fmt::format("no copy of the boot counts is kept outside the state folder: {}", error.what()));
+        return false;
+    }
+}
+
+void follow(const DeviceEntry& /*node*/, const Path& counter, std::uint64_t& known) {
+    known = host::read_boot_count(counter);
 }
 
 }  // namespace
 
 void advance_boot_counts(const StateFolder& state, const std::vector<DeviceEntry>& nodes) {
-    update_copy(state, nodes, [](const DeviceEntry& node, const Path& counter, std::uint64_t& known) {
-        if (host::read_boot_count(counter) < known) host::BootCounterFile(counter).write(known + boot_margin);
-        // This run may be killed. A gateway whose counter is raised doubts its disk, so that takes more than a guess.
-        known = host::read_boot_count(counter) + (node.role == Role::gateway ? 0 : 1);
+    with_copy(state, nodes, true, [&](const Path& copy, const Path& running) {
+        const bool was_killed = exists(running);
+        update_copy(state, nodes, copy, [&](const DeviceEntry& node, const Path& counter, std::uint64_t& known) {
+            const std::uint64_t count = host::read_boot_count(counter);
+            // A gateway with a count and a blank disk takes its store for lost.
+            const bool may_have_run = node.role != Role::gateway || count > 0;
+            if (count < known) {
+                host::BootCounterFile(counter).write(known + boot_margin);
+            } else if (was_killed && may_have_run && (count == 0 || changed_at(counter) >= changed_at(copy))) {
+                host::BootCounterFile(counter).write(count + unseen_counts);
+            }
+            follow(node, counter, known);
+        });
+        net::write_private_file(running, "");
     });
 }
 
 void note_boot_counts(const StateFolder& state, const std::vector<DeviceEntry>& nodes) {
-    update_copy(state, nodes, [](const DeviceEntry& /*node*/, const Path& counter, std::uint64_t& known) {
-        known = host::read_boot_count(counter);
+    with_copy(state, nodes, true, [&](const Path& copy, const Path& running) {
+        update_copy(state, nodes, copy, follow);
+        remove(running);
     });
 }
+
+BootCountWatch::BootCountWatch(const StateFolder& state, const std::vector<DeviceEntry>& nodes, Duration period)
+    : watching_(std::async(std::launch::async, [=, ended = ended_.get_future()] {
+          const auto note = [&](const Path& copy, const Path& /*running*/) { update_copy(state, nodes, copy, follow); };
+          for (bool works = true; ended.wait_for(period) == std::future_status::timeout;)
+              works = with_copy(state, nodes, works, note);
+      })) {}
 
 }  // namespace punctual::live
