@@ -23,7 +23,7 @@ All but the first two come from reading.
 - `ValveFlow::settle` looks only at the oldest command, so one with an earlier `issued` may end after D + 1 s.
 - A gateway at its size limit that has inherited a small peer's horizon may decline rows, which then stay on one disk.
 - A Python reading keeps the state that it had on entering the inbox, so it can be `good` after `events` has given a mark.
-- With `--disk`, a hang of the folder's disk may stop a sound store, through `store.mark`. A sparse store may never get its reserve.
+- With `--disk`, a hang of the folder's disk may stop a sound store, through `store.mark`.
 
 ## Leads that may stop a loop
 

@@ -241,6 +241,14 @@ TEST_F(FullDisk, AReserveLeavesAsMuchOfASmallDiskFreeAsItTakes) {
     EXPECT_GT(running.counters.stored_bytes, 7 * mib);
 }
 
+TEST_F(FullDisk, AStoreThatIsRestoredWithHolesGetsItsReserve) {
+    ASSERT_FALSE(DiskWriter(folder).write({.entry = {1}}));
+    fs::resize_file(folder / "store.sqlite", 12 * mib);
+    const std::uint64_t before = fs::space(folder).available;
+    ASSERT_FALSE(DiskWriter(folder).write({.entry = {1}, .reserve = 8 * mib}));
+    EXPECT_LE(fs::space(folder).available + 7 * mib, before);
+}
+
 TEST_F(FullDisk, AStoreThatIsSetAsideGivesUpItsReserve) {
     ASSERT_FALSE(DiskWriter(folder).write({.entry = {1}, .reserve = 4 * mib}));
     zero_pages(1, 1);

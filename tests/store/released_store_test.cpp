@@ -97,15 +97,18 @@ struct Release {
     std::uint16_t gateway = 0;
     std::size_t rows = 0;
     std::size_t losses = 0;
+    std::uint16_t peers = 0;  ///< Those in its table of stores.
 };
 
 class AdoptedStore : public ReleasedStore, public ::testing::WithParamInterface<Release>, Wire, WallClock {
 protected:
-    /// One start, with no peer on its lists. Gives the store's id.
+    /// One start, with no other peer on its lists. Gives the store's id.
     StoreId start() {
         RunningLog running(folder, 0);
         const Address address{GetParam().gateway};
-        const Directory lists{.devices = {{"GW", address, Role::gateway}}};
+        Directory lists{.devices = {{"GW", address, Role::gateway}}};
+        for (std::uint16_t peer = 1; peer <= GetParam().peers; ++peer)
+            lists.devices.push_back({"GW-" + std::to_string(peer + 1), Address{peer}, Role::gateway});
         Outlet<wire::ToPeer> outlet(*this, running.counters);
         const Ring ring(address, outlet);
         const PlantClock clock(Instant{}, *this, 100);
@@ -128,11 +131,13 @@ private:
 };
 
 // format-2.sqlite is as bb34710 left it after four runs. A gateway was renamed after the first, and the third ended in
-// a kill of every process, which that release put on record as a possible loss.
+// a kill of every process, which that release put on record as a possible loss. format-3.sqlite is from
+// two runs of 2f959196, between which a peer lost its disk.
 INSTANTIATE_TEST_SUITE_P(Releases, AdoptedStore,
                          ::testing::Values(Release{"format-1.sqlite", 0, 14579, 1},
                                            Release{"format-1-trimmed.sqlite", 0, 9329, 0},
-                                           Release{"format-2.sqlite", 0, 424, 1}));
+                                           Release{"format-2.sqlite", 0, 424, 1},
+                                           Release{"format-3.sqlite", 0, 382, 0, 2}));
 
 TEST_P(AdoptedStore, KeepsItsRowsItsLossesAndItsNewId) {
     copy_file(PUNCTUAL_SOURCE_DIR "/tests/store/" + GetParam().file, folder / "store.sqlite",

@@ -54,6 +54,9 @@ Room::Room(sql::Database& database, fs::path file, net::Descriptor& blocks)
     pages_.run();  // The first read opens the write-ahead log.
     blocks = net::open_file(file_, O_RDWR);
     database_.never_shrink();
+    // A backup may have been restored with holes, and `allotted` takes all of the file to have its blocks.
+    if (struct stat status{}; fstat(blocks.number(), &status) == 0 && status.st_blocks * S_BLKSIZE < status.st_size)
+        std::ignore = fallocate(blocks.number(), FALLOC_FL_KEEP_SIZE, 0, status.st_size);
     allot_log();
     // A long read in another program makes the log grow. This gives the room back when the read has ended.
     database_.execute(fmt::format("PRAGMA journal_size_limit = {}", log_bytes));

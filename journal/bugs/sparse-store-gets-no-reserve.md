@@ -1,0 +1,7 @@
+# A store that was restored with holes never got its reserve
+
+**Found by** a tester, a model, by reading.
+
+**Cause:** the file's size counted as blocks that it held.
+**Fix:** the holes are allotted as the store opens.
+**Test:** `FullDisk.AStoreThatIsRestoredWithHolesGetsItsReserve`.
