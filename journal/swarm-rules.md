@@ -54,7 +54,7 @@ The swarm excuses four of the promises' [limits](../docs/promises.md#limits). Wh
 (`swarm/limits_of_promises.cpp`, `lost_stores.cpp`) and on who has heard whom (`rollback_witnesses.cpp`):
 
 - When two gateways lose their disks without 10 calm seconds between, both copies of a row may be lost. Damage counts as a lost disk, and so does leaving the lists for good. A return undoes that, unless the plant was left with no store of its own. An answer for just the time of such a row must then warn, as for one that was trimmed.
-- It need not warn if the row went with a rollback in place, or with a gateway that came and went, no running gateway has it, and no witness is left: no gateway or commanding controller that heard that store for 2 s in its later state.
+- It need not warn if the row went with a rollback in place, or with a gateway that came and went, no running gateway has it, and no witness is left: no gateway or commanding controller, restarted or not, that heard that store for 2 s in its later state.
 - A sensor that breaks its `min_period_ms` while it can't be heard spends any budget before a controller could know. While
   another fault holds and none of the excess has arrived, for 2 s at most, its `window` counts one miss for each declared period.
   Cases are counted as `windows_overdrawn_by_excess`.

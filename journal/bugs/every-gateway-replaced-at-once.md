@@ -10,3 +10,5 @@ If none knows of a life that it lacks, it puts all of its past on record as a po
 **Still open:** if no controller runs through the replacement either, the gateways' folders are the very ones of a first start. Two other signs were weighed on paper, and both would warn in a sound plant:
 the time since provisioning, and devices that have been sending for longer than any gateway has run. `punctual run` does tell, by the boot counts that it keeps outside the state folder.
 **Tests:** `RolledBackTogether.KnownIssue*`, expected to fail, `EveryGateway.*`, of which `OnANewMachineIsReportedThoughTheControllerHasRestartedTooKnownIssue` is expected to fail, and `HistoryTest.AGatewayIsToldTheLastLifeThatItNamed`.
+
+A client that has restarted is [now a witness too](restarted-client-is-no-witness.md).

@@ -9,3 +9,5 @@
 **Fix:** a read of a whole segment also lists the batches that its summary lacks, and widens its times. The background pass does that within an hour, or at the next start.
 **Limits:** the possible loss stays on record, since nothing says that these were all. If a start can read none of the entries that have no summary, their segment has no date and is trimmed at once, so only peers can bring it back.
 **Test:** `Standing.RowsThatAStartCouldNotReadAreCopiedOnceTheyCanBe`.
+
+**The loss is now taken back.** `gateway/comeback` notes which segments the start could not read. Once each has been read whole and the rows have second copies, the old id has returned, unless a witness shows that the disk had also gone back. Tests: `UnreadableRows.*`.

@@ -10,3 +10,5 @@
 **Tried:** warning every query that begins before a loss. That is kept for [a controller's rows](late-rows-lost-without-warning.md), whose true times can lie there, and it covers a controller's clock that is behind too.
 For readings it covers only clocks that were behind. The disks that are left are the same whether the lost ones were ahead, behind or right, by any amount. So only a warning on every query, past and future, would cover all, and a plain power cut would then leave no whole answer for a week.
 **Tests:** `MisdatedRows.*`; `Standing.ALossIsWarnedOfAtTheRowsOwnTimesThoughNoDiskSawTheirClocksStepKnownIssue` is expected to fail.
+
+**Clients now know too.** Pulses give the largest step, and a client that may command hands it back, also after its own restart. Test: `ALossIsWarnedOfAtTheRowsOwnTimesIfOnlyAClientSawTheirClocksStep`. [What is left](../witnesses.md#what-is-left).

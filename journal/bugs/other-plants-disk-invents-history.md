@@ -25,3 +25,5 @@ lists until an `apply`. I looked for other evidence: rows hold nothing that depe
 two plants' boot counts are often equal. Peers can't vouch, as theirs are unnamed at the same moment.
 
 **Tests.** `tests/live/disk_owner_test.cpp`, whose `DiskOwners.KnownIssue*` shows what is open, and `test_takeover.py`.
+
+**Peers can vouch after all.** Each stream of batches has a random name, and neighbours in the ring hold each other's streams. A store of 0.1.0 notes its streams at the upgrade, and opens each link with them. Two that keep one origin's batches and share no stream exchange nothing, and one that has no kin turns clients away. `--adopt-disk` overrides it. Cost: an own backup that is older than all its peers' history needs that option too. Tests: `FirstStores.*`.

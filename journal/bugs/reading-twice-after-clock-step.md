@@ -14,3 +14,6 @@ Found by the fixer of priorities, a model, in the swarm (`history_order`). The f
 **Cost.** A transmitter that is replaced without its boot counter, where either life stored that serial within 5 s of such a step, has one row for two equal values.
 
 **Test.** `UsedSerials.AreNotSeenInOneReadingThatTwoGatewaysHearAcrossAStepOfTheClocks`.
+
+**That cost is now gone.** Such a row says by how much its date may differ from a copy's: by each step of the last 5 s, at its gateway or at a peer. After a start, the step may be the whole time since the disk's last reading. Rows are one only if their dates agree under one of those shifts. That adds about 10 bytes a shift to the rows of those 5 s.
+Two equal readings with one serial still merge if their dates are apart by just such a shift. Nothing on the air tells those from one reading that was heard twice. Tests: `UsedSerials.*`.

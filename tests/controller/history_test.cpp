@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/bench.hpp"
+#include "punctual/controller/history/note_writer.hpp"
 #include "support/known_issue.hpp"
 
 namespace punctual::controller_test {
@@ -182,8 +183,10 @@ TEST_F(HistoryTest, ACommandWhoseIssuerLeftNoRowHasTheGatewaysRow) {
                         row(RowKind::carried, 3)};
     gateways[1].rows = {row(RowKind::command, 0, -1ms), row(RowKind::command, 1), row(RowKind::carried, 2, 1ms)};
     gateways[2].rows = {row(RowKind::arrival, 2), row(RowKind::arrival, 4)};
+    for (FakeGateway& gateway : gateways) gateway.gives_date = false;
     const std::vector<HistoryRow> found = ask({.flow = valve, .kind = RowKind::command, .from = at}).rows;
-    ASSERT_EQ(found.size(), 3);
+    ASSERT_EQ(found.size(), 4);
+    EXPECT_EQ(found[3].code, number(CommandOutcome::confirmed)) << "its receipt is all that is left";
     EXPECT_EQ(found[0], row(RowKind::command, 1));
     EXPECT_EQ(std::tie(found[1].kind, found[1].text), std::tuple(RowKind::command, "carried"));
     EXPECT_EQ(found[1].code, number(CommandOutcome::confirmed));
@@ -301,7 +304,7 @@ TEST(Notes, OfALongOutageKeepItsChangesAndSayWhichCommandsAreMissing) {
     EXPECT_GE(traces[0].uncertainty, 8ms);
 }
 
-TEST(Notes, KnownIssueLackTheLastChangeOfStatusOfAControllerThatIsKilled) {
+TEST(Notes, HaveTheLastChangeOfStatusOfAControllerThatIsKilled) {
     Bench bench;
     Seat& seat = bench.add({valve});
     bench.admit(seat, valve);
@@ -310,7 +313,80 @@ TEST(Notes, KnownIssueLackTheLastChangeOfStatusOfAControllerThatIsKilled) {
     seat.controller.close(valve);
     seat.running = false;
     bench.run_for(5s);
+    EXPECT_EQ(stored(bench, RowKind::status).size() - before, 1);
+}
+
+TEST(Notes, HaveAMarkThoughTheControllerIsKilledAsItTellsOfIt) {
+    Bench bench;
+    Seat& seat = bench.add({valve});
+    bench.admit(seat, valve);
+    for (FakeGateway& gateway : bench.gateways) gateway.ready = false;
+    while (seat.controller.status(valve).state == FlowState::admitted) bench.run_for(1ms);
+    seat.running = false;
+    for (FakeGateway& gateway : bench.gateways) gateway.ready = true;
+    bench.run_for(1s);
+    EXPECT_THAT(stored(bench, RowKind::status),
+                testing::Contains(testing::Field(&HistoryRow::code, number(FlowState::degraded))));
+}
+
+TEST(Notes, KnownIssueLackTheMarksOfAControllerThatIsKilledWhileCutOff) {
+    Bench bench;
+    Seat& seat = bench.add({valve});
+    bench.admit(seat, valve);
+    bench.run_for(500ms);
+    const std::size_t before = stored(bench, RowKind::status).size();
+    for (FakeGateway& gateway : bench.gateways) gateway.running = false;
+    bench.run_for(3s);
+    ASSERT_EQ(seat.controller.status(valve).state, FlowState::degraded);
+    seat.running = false;
+    for (FakeGateway& gateway : bench.gateways) gateway.running = true;
+    bench.run_for(3s);
     expect_known_issue(stored(bench, RowKind::status).size() - before, {.right = 1, .at_worst = 0});
+}
+
+TEST(Notes, AreAllLeftWithAGatewayThatConfirmsNoneOnceTheControllerWindsUp) {
+    struct LoneGateway final : Wire {
+        void send(LinkId /*link*/, ByteView bytes) override {
+            const wire::ToGateway message = decode_message<wire::ToGateway>(bytes).value();
+            if (const auto* notes = std::get_if<wire::Notes>(&message)) rows += notes->rows.size();
+        }
+        void close(LinkId /*link*/) override {}
+        std::size_t rows = 0;
+    } gateway;
+    const Instant now{1h};
+    control::GatewayLinks links(gateway, true);
+    links.add(now, LinkId{1}, Address{0}, {});
+    control::GatewayLink& link = *links.find(LinkId{1});
+    PeerClock clock;
+    clock.on_beat(now, link.clock.beat(now));
+    links.on_pulse(now, link, {.beat = clock.beat(now)});
+    link.date = UtcTime{1000h};
+    control::NoteWriter writer;
+    for (Serial serial = 0; serial < 100; ++serial) {
+        writer.add({.flow = valve, .kind = RowKind::command, .serial = serial});
+        writer.flush(now, links);
+    }
+    EXPECT_EQ(gateway.rows, 1);
+    writer.wind_up();
+    writer.flush(now, links);
+    EXPECT_EQ(gateway.rows, 100);
+}
+
+TEST(StoresSeen, AreHandedBackByTheNextRunUntilEachGatewayHasCheckedItsOwn) {
+    const auto mark_at = [](int gateway, std::uint64_t store) {
+        return wire::StoreMark{wire::StoreId{store}, 0, 9, 1, static_cast<Address>(gateway)};
+    };
+    control::StoreWitness first;
+    first.on_pulse(Address{0},
+                   {.mark = mark_at(0, 10), .date = UtcTime{5h}, .peers_marks = {mark_at(1, 11)}, .largest_step = 1h});
+    control::StoreWitness second(first.seen());
+    second.on_pulse(Address{0}, {.mark = mark_at(0, 20), .date = UtcTime{6h}, .peers_marks = {mark_at(1, 21)}});
+    wire::Hello hello;
+    control::StoreWitness(second.seen()).testify(hello);
+    EXPECT_THAT(hello.seen.marks, testing::UnorderedElementsAre(wire::DatedMark{mark_at(0, 20), UtcTime{6h}},
+                                                                wire::DatedMark{mark_at(1, 21), UtcTime{6h}},
+                                                                wire::DatedMark{mark_at(1, 11), UtcTime{5h}}));
+    EXPECT_EQ(hello.seen.largest_step, 1h);
 }
 
 TEST(Notes, GoToAnotherGatewayAsSoonAsTheirsFallsSilent) {

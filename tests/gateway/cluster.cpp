@@ -140,8 +140,13 @@ void Cluster::start(std::size_t gateway) {
     clocks_[gateway] = PeerClock();
     std::vector<wire::StoreMark> marks;
     for (const auto& [index, mark] : known_lives) marks.push_back(mark.value());
-    send(gateway, wire::Hello{1, client_.name, !client_.may_command, marks});
+    send(gateway, wire::Hello{1, client_.name, !client_.may_command, marks, seen_earlier});
     send(gateway, clocks_[gateway].beat(now_));
+}
+
+void Cluster::restart_client() {
+    for (const auto& [gateway, mark] : std::exchange(known_lives, {}))
+        seen_earlier.marks.push_back({mark.value(), pulses[gateway].date.value_or(UtcTime{})});
 }
 
 void Cluster::stop(std::size_t gateway) {
@@ -254,6 +259,7 @@ void Cluster::on_client_message(std::size_t gateway, ByteView bytes) {
         clocks_[gateway].on_beat(now_, pulse->beat);
         pulses[gateway] = *pulse;
         if (pulse->mark) known_lives[gateway] = pulse->mark;
+        seen_earlier.largest_step = std::max(seen_earlier.largest_step, pulse->largest_step);
     } else if (const auto* evidence = std::get_if<wire::Evidence>(&message)) {
         for (const Arrival& arrival : evidence->arrivals) {
             handovers.push_back({arrival, now_, synced_on_[arrival.serial].size()});

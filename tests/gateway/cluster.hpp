@@ -119,6 +119,8 @@ public:
     /// Data between this side and the rest is held back until the next call. `client()` names the client.
     void partition(std::set<std::size_t> side);
 
+    /// The client forgets all that it knows of the stores, but for what its folder keeps.
+    void restart_client();
     void send(std::size_t gateway, const wire::ToGateway& message);
     /// Bytes for a gateway, as if the client or another gateway had sent them.
     void send_bytes(std::size_t from, std::size_t to, ByteView bytes);
@@ -145,6 +147,7 @@ public:
     std::vector<wire::RouteDown> routes;
     std::map<std::size_t, wire::Pulse> pulses;
     std::map<std::size_t, std::optional<wire::StoreMark>> known_lives;
+    wire::StoresSeen seen_earlier;  ///< What the client's folder has from its last run.
     /// Whatever else the client got, and from which gateway.
     std::vector<std::pair<std::size_t, wire::ToController>> received;
 

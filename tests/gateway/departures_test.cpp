@@ -276,6 +276,34 @@ TEST(Departures, ThatNewMachinesLearnOfLateAreStillALoss) {
     EXPECT_FALSE(answer.whole);
 }
 
+/// GW-3 retires and is taken off the lists, as by `apply`. GW-2 loses its disk just then.
+bool is_whole_after_a_handover(bool third_gets_the_lists) {
+    Cluster cluster(4);
+    const auto announce = [&] {
+        cluster.act(0, [&](WiredSide& side, Instant now) { side.follow(now, cluster.directory); });
+    };
+    cluster.directory.membership = {2, GatewayChange{"GW-3", GatewayChange::Stage::retiring}};
+    ++cluster.directory.version;
+    announce();
+    cluster.run_with_readings(5s, 10ms);
+    if (!third_gets_the_lists) cluster.power_off(2);
+    cluster.directory.membership = {3};
+    cluster.remove(3);
+    announce();
+    cluster.run_for(20ms);
+    replace_machine(cluster, 2, Provisioned::later);
+    cluster.run_for(3s);
+    cluster.start(2);
+    cluster.run_for(10s);
+    return called_whole(cluster);
+}
+
+TEST(Handover, MakesADiskThatIsLostJustAfterItNoLoss) { EXPECT_TRUE(is_whole_after_a_handover(true)); }
+
+TEST(Handover, DoesNotSpeakForAGatewayThatMayHaveGoneOnBesideTheLeaver) {
+    EXPECT_FALSE(is_whole_after_a_handover(false));
+}
+
 /// GW-0 and GW-2 are stopped. GW-1 dies later, and is taken off the lists. Both tests leave the same two folders.
 struct RemovedWitness : ::testing::Test {
     RemovedWitness() {
@@ -505,7 +533,7 @@ TEST_F(ReturningName, IsALossIfItIsRolledBackToThatStopWithTheOnlyGatewayThatSaw
 }
 
 // To the others, GW-4 was listed and never ran.
-TEST_F(Renamings, LimitHideTheLossOfAStoreThatOnlyAnotherLostOneHadMet) {
+TEST_F(Renamings, DoNotHideTheLossOfAStoreThatOnlyAnotherLostOneHadMet) {
     begin_with(3);
     for (const std::size_t gateway : {0, 1, 2}) cluster.stop(gateway);
     cluster.directory.devices.push_back(all.devices.at(4));
@@ -520,7 +548,26 @@ TEST_F(Renamings, LimitHideTheLossOfAStoreThatOnlyAnotherLostOneHadMet) {
     cluster.run_for(10s);
     const Answer answer = ask_all(cluster);
     ASSERT_LT(answer.serials.size(), cluster.handovers.size());
-    expect_known_issue(answer.whole, {.right = false, .at_worst = true});
+    EXPECT_FALSE(answer.whole);
+}
+
+TEST_F(Renamings, WhoseNewcomerNeverStartsHoldUpNoRepairAndAreNoLossIfUndone) {
+    begin_with(3);
+    cluster.known_lives.clear();
+    cluster.directory.devices.push_back(all.devices.at(4));
+    cluster.directory.membership = {1, GatewayChange{"GW-4"}};
+    ++cluster.directory.version;
+    for (const std::size_t gateway : {0, 1, 2}) back_up(cluster, gateway);
+    replace_machine(cluster, 0, Provisioned::later);
+    cluster.start(0);
+    cluster.run_for(10s);
+    EXPECT_TRUE(cluster[1].counters().caught_up);
+
+    cluster.directory.membership = {2};
+    cluster.remove(4);
+    for (const std::size_t gateway : {0, 1, 2}) back_up(cluster, gateway);
+    cluster.run_for(10s);
+    EXPECT_TRUE(called_whole(cluster));
 }
 
 TEST_F(Renamings, LeaveAnOldMachineThatIsStartedAgainUnsureOfLaterRows) {

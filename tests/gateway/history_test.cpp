@@ -180,6 +180,22 @@ TEST(History, WarnsEachQueryForTheRowsThatAControllerDropped) {
     EXPECT_EQ(loss(wire::RowKind::status, from), "");
 }
 
+TEST(History, DatesACarriedCommandByItsSendingHoweverLongItsDeadline) {
+    Cluster cluster(2);
+    cluster.directory.flows.at(number(valve)).spec.deadline = 15s;
+    ++cluster.directory.version;
+    cluster.act(0, [&](WiredSide& side, Instant now) { side.follow(now, cluster.directory); });
+    cluster.run_for(1s);
+    const UtcTime sent = cluster.utc();
+    cluster.send(0, wire::Command{valve, 1, {1, 2, 3, 4, 5}, cluster[0].now() + longest_life, true});
+    cluster.client_stopped = true;
+    cluster.run_for(2s);
+    cluster.client_stopped = false;
+    const auto rows = cluster.ask(1, {1, valve, wire::RowKind::command, {}, cluster.utc(), 0, 10, true}).rows;
+    ASSERT_EQ(rows.size(), 1);
+    EXPECT_LE(abs(rows[0].at - sent), 10ms);
+}
+
 TEST(History, HasTheLastCommandsOfAClientThatFallsSilent) {
     Cluster cluster(2);
     const auto command = [&](Serial serial) {

@@ -71,6 +71,11 @@ inline wire::HistoryReply reply_of(Cluster& cluster, std::size_t gateway) {
     }
 }
 
+/// What the gateway says against the second that begins then.
+inline std::string loss_told_by(Cluster& cluster, std::size_t gateway, UtcTime at) {
+    return cluster.ask(gateway, {1, sensor, wire::RowKind::arrival, at, at + 1s, 0, 10}).loss;
+}
+
 struct Answer {
     std::set<Serial> serials;
     bool whole = false;

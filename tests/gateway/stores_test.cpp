@@ -268,25 +268,35 @@ TEST_F(EveryGateway, OnANewMachineIsReportedThoughTheControllerHasRestartedToo) 
 }
 
 // Every byte is then that of a new plant.
-TEST_F(EveryGateway, LimitFromItsFoundingFolderWithNoControllerRunningIsNotReported) {
+TEST_F(EveryGateway, LimitFromItsFoundingFolderWithNoClientsFolderLeftIsNotReported) {
     for (const std::size_t gateway : {0, 1}) replace_machine(cluster, gateway);
     cluster.known_lives.clear();
     start();
     expect_known_issue(called_whole(cluster), {.right = false, .at_worst = true});
 }
 
-// One gateway alone acknowledges nothing. But only its disk knew that it had been alone.
-TEST(Stores, LimitReplacingTheOnlyGatewayThatHasRunIsALoss) {
+/// One gateway alone acknowledges nothing. But only its disk, and its peer's blank one, knew that it had been alone.
+bool is_whole_after_replacing_the_only_gateway_that_has_run(Provisioned peers_folder) {
     Cluster cluster(2);
     for (const std::size_t gateway : {0, 1}) replace_machine(cluster, gateway);
     cluster.run_for(10ms);
     cluster.known_lives.clear();
     cluster.start(0);
     cluster.run_for(5s);
-    for (const std::size_t gateway : {0, 1}) replace_machine(cluster, gateway, Provisioned::later);
+    replace_machine(cluster, 0, Provisioned::later);
+    replace_machine(cluster, 1, peers_folder);
     for (const std::size_t gateway : {0, 1}) cluster.start(gateway);
     cluster.run_for(10s);
-    expect_known_issue(called_whole(cluster), {.right = true, .at_worst = false});
+    return called_whole(cluster);
+}
+
+TEST(Stores, ReplacingTheOnlyGatewayThatHasRunIsNoLossIfItsPeerKeepsItsFirstFolder) {
+    EXPECT_TRUE(is_whole_after_replacing_the_only_gateway_that_has_run(Provisioned::for_founding));
+}
+
+TEST(Stores, LimitReplacingTheOnlyGatewayThatHasRunIsALoss) {
+    expect_known_issue(is_whole_after_replacing_the_only_gateway_that_has_run(Provisioned::later),
+                       {.right = true, .at_worst = false});
 }
 
 TEST(Stores, AClientThatOnlyReadsCannotPutALossOnRecord) {
@@ -713,8 +723,7 @@ TEST(Stores, AnOldDiskDoubtsRowsThatHadWaitedForAnyTime) {
     EXPECT_NE(cluster.ask(1, request).gap, "");
 }
 
-// Only the lost disks knew those dates.
-TEST(Stores, LimitALossIsNotWarnedOfAtTheRowsOwnTimesIfNoDiskSawTheirClocksStep) {
+TEST(Stores, ALossIsWarnedOfAtTheRowsOwnTimesIfOnlyAClientSawTheirClocksStep) {
     Cluster cluster(3);
     UtcTime at;
     lose_both_disks_after(cluster, [&] {
@@ -725,7 +734,7 @@ TEST(Stores, LimitALossIsNotWarnedOfAtTheRowsOwnTimesIfNoDiskSawTheirClocksStep)
         for (const std::size_t gateway : {0, 1}) cluster[gateway].clock_step = 0s;
     });
     const auto reply = cluster.ask(2, {1, sensor, wire::RowKind::arrival, at, at + 1s, 0, 10});
-    expect_known_issue(reply.loss, {.right = ::testing::Ne(""), .at_worst = ::testing::IsEmpty()});
+    EXPECT_NE(reply.loss, "");
 }
 
 TEST(Stores, ADiskThatHangsSaysSoInsteadOfKeepingAQueryWaiting) {

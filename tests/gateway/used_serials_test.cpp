@@ -30,7 +30,6 @@ std::vector<int> values_in(const wire::HistoryReply& history) {
 
 TEST(UsedSerials, ThatCameBeforeTheNewLifesFirstReportAreInTheHistoryOnPagesOfAnySize) {
     Cluster cluster(3);
-    cluster.run_for(5s);  // Until then, a gateway can't rule out a step of the clocks.
     hear(cluster, serial_block, 1);
     hear(cluster, serial_block + 1, 7);
     hear(cluster, serial_block, 2);
@@ -38,6 +37,37 @@ TEST(UsedSerials, ThatCameBeforeTheNewLifesFirstReportAreInTheHistoryOnPagesOfAn
     ASSERT_EQ(cluster.handovers.size(), 4);
     for (const std::uint32_t page : {1, 3, 100})
         EXPECT_THAT(values_in(cluster.history(0, sensor, page)), ElementsAre(1, 2, 7, 7));
+}
+
+TEST(UsedSerials, OfEqualReadingsAreTwoRowsNearAStepOfTheClocksOrAStart) {
+    for (const Duration step : {1h, -1h, 0h}) {
+        Cluster cluster(3);
+        hear(cluster, serial_block, 7);
+        cluster.run_with_readings(1min, 1s, other_sensor);
+        for (const std::size_t gateway : {0, 1, 2}) cluster[gateway].clock_step = step;
+        if (step == 0h) {
+            cluster.power_off(0);
+            cluster.start(0);
+        }
+        cluster.run_for(1s);
+        hear(cluster, serial_block, 7);
+        EXPECT_THAT(values_in(cluster.history(0)), ElementsAre(7, 7));
+    }
+}
+
+TEST(UsedSerials, AreNotSeenInOneReadingThatAGatewayHearsWhichWasLongOffAndMissedTheStep) {
+    Cluster cluster(3);
+    cluster.power_off(2);
+    cluster.run_for(1min);
+    hear(cluster, serial_block, 7);
+    for (const std::size_t gateway : {0, 1, 2}) cluster[gateway].clock_step = 1h;
+    cluster.start(2);
+    cluster.run_for(1s);
+    cluster.act(2, [](WiredSide& side, Instant now) {
+        side.on_arrival(now, {sensor, serial_block, {0, 0, 0, 7}, now - 3s});
+    });
+    cluster.run_for(1s);
+    EXPECT_THAT(values_in(cluster.history(0)), ElementsAre(7));
 }
 
 TEST(UsedSerials, AreNotSeenInOneReadingThatTwoGatewaysHearAcrossAStepOfTheClocks) {

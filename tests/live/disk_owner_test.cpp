@@ -112,8 +112,9 @@ TEST_F(DiskOwners, RefuseAReleasedStoreWhoseNumbersMeanOtherNames) {
     EXPECT_THAT(own.start(), HasSubstr("BENCH"));
 }
 
-// Nothing in a store of 0.1.0 depends on a key, so these bytes could be this plant's own.
-TEST_F(DiskOwners, LimitCannotRefuseAnotherPlantsReleasedStoreThatIsThereAtTheUpgrade) {
+// Nothing in a store of 0.1.0 depends on a key, so these bytes could be this plant's own. Only a peer's store
+// can show that they are not.
+TEST_F(DiskOwners, LimitCannotRefuseAnotherPlantsReleasedStoreWithoutAPeer) {
     own.count_boot();
     own.put_in(released);
     expect_known_issue(own.start(), {.right = testing::Ne(""), .at_worst = testing::IsEmpty()});

@@ -1,6 +1,8 @@
 """History after changes of the plant, restored stores and dead controllers."""
 import contextlib
+import json
 import os
+import shutil
 import sqlite3
 import subprocess
 
@@ -32,6 +34,26 @@ class History(ServingTest):
         self.assertEqual(self.flows_in_history("PIC-1"), both | {"PT-2.P"})
         self.assertEqual(self.flows_in_history(), both | {"PT-2.P"})
 
+    def test_a_loop_warns_of_a_flow_that_was_removed_with_no_note_of_its_loop(self) -> None:
+        (self.plant / "flows.csv").write_text(LOOPS)
+        run = self.run_plant()
+        eventually(lambda: "PT-1.PV" in self.flows_in_history())
+        self.finish(run, interrupt=True)
+        # The state folder gets the lists that 0.3.0 would have made.
+        (self.plant / "flows.csv").write_text("".join(row for row in LOOPS.splitlines(True) if "PT-1" not in row))
+        self.provision()
+        numbering = json.loads((self.state / "numbering.json").read_text())
+        del numbering["last_rows"]
+        (self.state / "numbering.json").write_text(json.dumps(numbering))
+        shutil.rmtree(self.scratch / "home")
+        self.run_plant()
+        ask = [os.environ["PUNCTUAL"], "history", "PIC-1"]
+        eventually(lambda: subprocess.run([*ask, "PT-1.PV"], capture_output=True).returncode == 0)
+        done = subprocess.run(ask, capture_output=True, text=True)
+        self.assertEqual(done.returncode, 1)
+        self.assertIn("removed pt-1.pv", done.stderr.lower())
+        self.punctual("history", "PIC-1", "--kind", "commands")
+
     def test_stores_that_are_put_back_into_their_folders_are_reported(self) -> None:
         run = self.run_plant()
         stores = {self.scratch / name: self.state / "gateways" / name / "disk/store.sqlite" for name in GATEWAYS}
@@ -43,6 +65,20 @@ class History(ServingTest):
         for backup, store in stores.items():
             store.write_bytes(backup.read_bytes())
         self.run_plant()
+        ask = [os.environ["PUNCTUAL"], "history"]
+        eventually(lambda: "may have been only on" in subprocess.run(ask, capture_output=True, text=True).stderr)
+
+    def test_a_client_that_has_restarted_shows_up_gateways_that_all_began_again(self) -> None:
+        self.provision()
+        shutil.copytree(self.state / "gateways", self.scratch / "first")
+        self.start("air", self.plant, "--folder", self.state / "air")
+        self.start("devices", self.state / "devices")
+        gateways = [self.start("gateway", self.state / "gateways" / name) for name in GATEWAYS]
+        eventually(self.readings)
+        for gateway in gateways:
+            self.finish(gateway, interrupt=True)
+        for name in GATEWAYS:
+            self.start("gateway", self.scratch / "first" / name)
         ask = [os.environ["PUNCTUAL"], "history"]
         eventually(lambda: "may have been only on" in subprocess.run(ask, capture_output=True, text=True).stderr)
 

@@ -11,7 +11,7 @@ from check.verdict import Verdict
 STATES = ("pending", "admitted", "degraded", "refused", "closed")
 OUTCOMES = ("confirmed", "not_sent", "unknown")
 ISSUER = "operator"
-# These rows are written about 100 ms after the event, so a controller that is killed loses its last few.
+# Commands' rows are written about 100 ms after their outcomes, so a controller that is killed loses its last few.
 NOTE_DELAY = 100_000 + audit.TELLING
 # A standby that takes over also writes the changes of this long before.
 WRITES_BACK = 1_500_000 - audit.TELLING
@@ -51,7 +51,7 @@ def check_statuses(record: Record, name: str, writing: list[list[Span]], verdict
     rows = record.final_rows("statuses", name)
     for life, spans in zip(record.lives, writing):
         for time, fields in life.diary.of("status", name):
-            if (fields[:2] != ["refused", "other_controller"] and time < life.end - NOTE_DELAY
+            if (fields[:2] != ["refused", "other_controller"] and time < life.end - audit.TELLING
                     and overlaps(spans, time, time)):
                 verdict.expect("history_status", any(tells(row, time, fields) for row in rows),
                                f"{name}: {fields[0]} ({fields[1]}) at {time} us at {life.seat} is not kept")

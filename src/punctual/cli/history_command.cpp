@@ -28,18 +28,23 @@ UtcTime time_option(const std::string& option, const std::optional<std::string>&
         option, shown(*text)));
 }
 
+History read_page(net::Loop& loop, ControlPort& plant, const HistoryQuery& query) {
+    std::optional<History> answer;
+    plant.history(query, [&](History history) { answer = std::move(history); });
+    loop.run_until([&] { return answer.has_value(); }, 24h);
+    return std::move(answer).value();
+}
+
 /// Visits every row, and gives the first reason why some may be missing.
 std::string read_all(net::Loop& loop, ControlPort& plant, HistoryQuery query,
                      const std::function<void(const HistoryRow&)>& visit) {
     std::string incomplete;
     for (bool more = true; more;) {
-        std::optional<History> answer;
-        plant.history(query, [&](History history) { answer = std::move(history); });
-        loop.run_until([&] { return answer.has_value(); }, 24h);
-        std::ranges::for_each(answer.value().rows, visit);
-        if (incomplete.empty()) incomplete = answer->incomplete;
-        more = answer->more && !answer->rows.empty();
-        if (more) query.from_serial = answer->rows.back().serial + 1;
+        const History answer = read_page(loop, plant, query);
+        std::ranges::for_each(answer.rows, visit);
+        if (incomplete.empty()) incomplete = answer.incomplete;
+        more = answer.more && !answer.rows.empty();
+        if (more) query.from_serial = answer.rows.back().serial + 1;
     }
     return incomplete;
 }
@@ -88,6 +93,7 @@ public:
         }
         std::ranges::stable_sort(changes, {}, [](const auto& change) { return change.first.at; });
         for (const auto& [row, flow] : changes) table.print(*flow, row);
+        if (incomplete.empty()) incomplete = unplaced_rows(loop, plant, query, flows);
         if (incomplete.empty()) return ExitStatus::ok;
         fmt::print(stderr, "This may be incomplete: {}\n", incomplete);
         return ExitStatus::broken;
@@ -101,15 +107,40 @@ private:
                 .limit = rows_at_a_time};
     }
 
+    [[nodiscard]] bool has_kind(const FlowEntry& flow) const {
+        return !kind_ || kind_ == "status" || (kind_ == "readings") == (flow.spec.direction == Direction::up);
+    }
+
+    /// Releases up to 0.3.0 did not note a removed flow's loop. If a loop was asked for, this names such flows that
+    /// have rows of that time, and are not among those `printed`.
+    [[nodiscard]] std::string unplaced_rows(net::Loop& loop, ControlPort& plant, HistoryQuery query,
+                                            const std::vector<FlowEntry>& printed) const {
+        const Directory all = with_removed(plant.directory());
+        if (kind_ == "gateways" ||
+            !client::FlowChoice(plant.directory(), plant_.words(), client::FlowChoice::Removed::too).has_loops())
+            return {};
+        std::vector<std::string> names;
+        for (const FlowEntry& flow : std::span(all.flows).last(all.past.flows.size())) {
+            const bool loop_is_known = std::ranges::count(all.last_rows, flow.spec.id, &LastRow::flow) > 0;
+            if (loop_is_known || !has_kind(flow) || std::ranges::count(printed, flow) > 0) continue;
+            query.flow = flow.spec.id;
+            query.kind = kind_of(flow);
+            query.limit = 1;
+            if (!read_page(loop, plant, query).rows.empty()) names.push_back(flow.name);
+        }
+        if (names.empty()) return {};
+        return fmt::format(
+            "an earlier release removed {} and did not note from which loop. Name them too to get their rows",
+            fmt::join(names, ", "));
+    }
+
     /// Those that have rows of the kind that was asked for: at least one.
     [[nodiscard]] std::vector<FlowEntry> chosen_in(const Directory& directory) const {
         if (kind_ == "gateways") return gateways_in(directory);
         const client::FlowChoice choice(directory, plant_.words(), client::FlowChoice::Removed::too);
         std::vector<FlowEntry> flows;
-        std::ranges::copy_if(with_removed(directory).flows, std::back_inserter(flows), [&](const FlowEntry& flow) {
-            const bool sensor = flow.spec.direction == Direction::up;
-            return choice.has(flow) && (!kind_ || kind_ == "status" || (kind_ == "readings") == sensor);
-        });
+        std::ranges::copy_if(with_removed(directory).flows, std::back_inserter(flows),
+                             [&](const FlowEntry& flow) { return choice.has(flow) && has_kind(flow); });
         if (flows.empty()) throw BadInput(fmt::format("nothing that is named has {}", kind_.value_or("a flow")));
         return flows;
     }

@@ -6,6 +6,7 @@
 
 #include "punctual/client/flow_choice.hpp"
 #include "punctual/client/gateway_dialer.hpp"
+#include "punctual/client/seen_file.hpp"
 #include "punctual/host/entropy.hpp"
 #include "punctual/host/ignored_drops.hpp"
 #include "punctual/host/link_wire.hpp"
@@ -55,15 +56,20 @@ struct ControllerClient::Parts final : ControlListener {
           controller(options.clock->now(), config_for(access, options), options.directory, wire,
                      host::or_ignored(options.drops)),
           handshakes(loop, 250ms, [this] { controller.set_handshake_refusal(handshake_refusal(wire)); }),
-          time_of_day(loop, 1s, [this] {
-              waker.enter([this](Instant now) { controller.set_time_of_day(now, net::utc_now()); });
-          }) {
+          time_of_day(
+              loop, 1s,
+              [this] { waker.enter([this](Instant now) { controller.set_time_of_day(now, net::utc_now()); }); }),
+          seen_file(access),
+          witnessing(loop, 1s, [this] { seen_file.keep(controller.stores_seen()); }) {
+        controller.recall(seen_file.last());
         wire.serve(controller);
         controller.subscribe(*this);
         dialer.start();
         dialer.follow(options.directory);
         waker.settle();
     }
+
+    ~Parts() override { seen_file.finish(controller.stores_seen()); }
 
     void on_directory(const Directory& directory) override { dialer.follow(directory); }
 
@@ -92,6 +98,8 @@ struct ControllerClient::Parts final : ControlListener {
     Controller controller;
     net::Ticker handshakes;
     net::Ticker time_of_day;
+    SeenFile seen_file;
+    net::Ticker witnessing;
 };
 
 ControllerClient::ControllerClient(net::Loop& loop, const Access& access, const ControllerOptions& options)

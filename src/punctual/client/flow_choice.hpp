@@ -21,6 +21,7 @@ public:
     FlowChoice(const Directory& directory, const std::vector<std::string>& names, Removed removed = Removed::no);
 
     /// Also right for a flow that has joined the plant since.
+    [[nodiscard]] bool has_loops() const { return !loops_.empty(); }
     [[nodiscard]] bool has(const FlowEntry& flow) const;
     [[nodiscard]] bool has(const DeviceEntry& device) const { return has_all() || devices_.contains(device.address); }
 

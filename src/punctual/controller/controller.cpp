@@ -64,6 +64,12 @@ bool Controller::ask_links(Address gateway, const wire::LinksWanted& wanted, wir
     return true;
 }
 
+wire::StoresSeen Controller::stores_seen() const { return logic_->around.gateways.witness().seen(); }
+
+void Controller::recall(wire::StoresSeen earlier) {
+    logic_->around.gateways.witness() = control::StoreWitness(std::move(earlier));
+}
+
 std::string Controller::refusal() const { return logic_->around.refusal(); }
 
 void Controller::set_handshake_refusal(std::string why) { logic_->around.handshake_refusal = std::move(why); }
@@ -84,6 +90,7 @@ void Controller::queued(FlowId flow, int readings) {
 
 void Controller::wind_up(Instant last_receipt) {
     logic_->around.last_receipt = std::min(logic_->around.last_receipt, last_receipt);
+    logic_->around.notes.wind_up();
     // A promise that stayed open would count each command that is turned down from now on as a miss.
     for (control::ValveFlow* valve : logic_->flows.valves()) {
         if (valve->claim()) valve->close();
@@ -116,6 +123,7 @@ void Controller::close(FlowId flow) {
     if (logic_->flows.find_removed(flow) != nullptr) return;
     logic_->flow(flow).close();
     logic_->flows.review(logic_->flow(flow));
+    logic_->around.notes.send_changes(now(), logic_->around.gateways);
 }
 
 void Controller::take_over(FlowId flow) {

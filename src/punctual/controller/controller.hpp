@@ -8,6 +8,7 @@
 #include "punctual/core/drops.hpp"
 #include "punctual/core/fresh_clock.hpp"
 #include "punctual/wire/links.hpp"
+#include "punctual/wire/stores.hpp"
 #include "punctual/wire/wire.hpp"
 
 namespace punctual {
@@ -77,6 +78,10 @@ public:
     [[nodiscard]] std::string refusal() const;
     /// The date that a row would get now.
     [[nodiscard]] UtcTime history_date();
+    /// What it knows of the gateways' stores. Keep that where it outlasts the process, and give it to the next run
+    /// before any link comes up.
+    [[nodiscard]] wire::StoresSeen stores_seen() const;
+    void recall(wire::StoresSeen earlier);
     /// Why certificates keep the driver from linking to any gateway; empty if they don't. It goes into the reasons.
     void set_handshake_refusal(std::string why);
     /// Why `propose` would leave this flow's <D, q> as it is. Empty if it would not.

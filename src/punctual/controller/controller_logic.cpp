@@ -491,6 +491,7 @@ void Controller::Logic::tell() {
 }
 
 void Controller::Logic::finish_round() {
+    around.notes.send_changes(around.now, around.gateways);
     for (; next_notice_ < being_told_.size(); ++next_notice_, next_listener_ = 0) {
         control::Notice& notice = being_told_[next_notice_];
         if (auto* changed = std::get_if<FlowStatus>(&notice);

@@ -45,8 +45,7 @@ void GatewayLinks::add(Instant now, LinkId link, Address gateway, wire::Hello he
                                                         .linked_at = now,
                                                         .pulse_at = now,
                                                         .ready_at = now});
-    for (const auto& [address, mark] : marks_) hello.marks.push_back(mark);
-    for (const auto& [address, mark] : second_hand_marks_) hello.marks.push_back(mark);
+    witness_.testify(hello);
     send(link, hello);
     send(link, added->clock.beat(now));
 }
@@ -119,15 +118,7 @@ bool GatewayLinks::on_pulse(Instant now, GatewayLink& from, const wire::Pulse& p
     from.renewal_warning = pulse.renewal_warning;
     from.disk = pulse.disk;
     from.load = pulse.load;
-    if (pulse.mark) {
-        marks_[from.gateway] = *pulse.mark;
-        second_hand_marks_.erase(from.gateway);
-    }
-    for (const wire::StoreMark& mark : pulse.peers_marks) {
-        // A peer that has gone back itself names earlier ones.
-        wire::StoreMark& known = second_hand_marks_.try_emplace(mark.address, mark).first->second;
-        if (std::tie(mark.start, mark.progress) > std::tie(known.start, known.progress)) known = mark;
-    }
+    witness_.on_pulse(from.gateway, pulse);
     // A pulse may have lain in a socket. It is only as fresh as the beat of ours that it answers.
     const Instant answered = from.clock.answered().value_or(long_ago);
     if (pulse.ready) from.ready_at = from.current_to();

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "punctual/controller/history/store_witness.hpp"
 #include "punctual/controller/lookout.hpp"
 #include "punctual/controller/promise/terms.hpp"
 #include "punctual/controller/status.hpp"
@@ -131,6 +132,9 @@ public:
     /// When gateways were first heard again, after a silence that was long enough to mark every flow.
     [[nodiscard]] Instant back_at() const { return back_at_; }
 
+    [[nodiscard]] StoreWitness& witness() { return witness_; }
+
+    void flush(LinkId link) { wire_.flush(link); }
     template <class Message>
     void send(LinkId link, const Message& message) {
         wire_.send(link, encode_message<wire::ToGateway>(buffer_, message));
@@ -172,9 +176,7 @@ private:
     std::vector<GatewayLink> links_;                               ///< One a gateway, by address.
     std::map<Address, std::pair<std::string, Instant>> refusals_;  ///< Why, and when.
     std::map<Address, Unbroken> listening_;
-    std::map<Address, wire::StoreMark> marks_;
-    /// The furthest that peers have named since each gateway last named its own.
-    std::map<Address, wire::StoreMark> second_hand_marks_;
+    StoreWitness witness_;
     Buffer buffer_;
     std::size_t turn_ = 0;
     std::ptrdiff_t working_ = 0;

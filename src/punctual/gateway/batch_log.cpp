@@ -62,7 +62,7 @@ BatchLog::BatchLog(Store& store, const Retention& retention, GatewayCounters& co
     found = std::move(contents.notes);
     witness_at_start_ = std::move(contents.witness);
     note_syncs_ = find_note<std::uint64_t>(found, note_syncs_note).value_or(0);
-    flawed_ = Expiry::is_damaged(found) || is_damaged_note(found, damage_note);
+    flawed_notes_ = Expiry::is_damaged(found) || is_damaged_note(found, damage_note);
     if (is_damaged_note(found, damage_note)) set_note(damage_note, {});
     open_.from = open_.to = std::min(expiry_.untrimmed_from(), contents.end);
     if (auto kept = find_note<wire::Damage>(found, damage_note); kept && kept->batches.well_formed()) damage_ = *kept;
@@ -74,11 +74,12 @@ BatchLog::BatchLog(Store& store, const Retention& retention, GatewayCounters& co
             open_.from = open_.to = std::max(open_.to, segment->to);
             index_.add(std::move(*segment));
         } else {
-            flawed_ = true;
+            flawed_notes_ = true;
             set_note(name, {});
         }
     }
     load_tail(contents.end);
+    found_unlisted_ = unlisted_;
     holdings_ = index_.holdings();
     holdings_.add(open_.batches);
     forget_emptied();
@@ -94,6 +95,7 @@ void BatchLog::forget_emptied() {
 }
 
 void BatchLog::load_tail(LogPosition end) {
+    if (const Segment* last = index_.last_below(open_.to); last != nullptr && last->times) last_date_ = last->date();
     while (open_.to < end) {
         const LogPosition to = std::min(end, open_.to + segment_entries);
         std::uint64_t unread = to - open_.to;
@@ -101,7 +103,11 @@ void BatchLog::load_tail(LogPosition end) {
         for (const StoreEntry& entry : store_.read_now({open_.to, to})) {
             if (entry.position < store_.emptied_to()) continue;
             open_.bytes += entry.bytes.size();
-            const auto list = [&](const wire::Batch& batch) { open_.add(batch.id, batch.times, date_of(batch)); };
+            const auto list = [&](const wire::Batch& batch) {
+                const std::optional<UtcTime> date = date_of(batch);
+                open_.add(batch.id, batch.times, date);
+                if (date) last_date_ = date;
+            };
             if (for_each_batch(entry.bytes, list)) {
                 --unread;
                 --counters_.torn_entries;
@@ -112,7 +118,6 @@ void BatchLog::load_tail(LogPosition end) {
         }
         open_.to = to;
         if (open_.times) open_.born.time = expiry_.age_clock();
-        flawed_ = flawed_ || unread > 0;
         if (unread > 0) unlisted_.insert(open_.from);
         // Once it is closed, the next start does not meet the same damage.
         if (to < end || unread > 0 || ended_torn_) close_segment();
@@ -121,12 +126,17 @@ void BatchLog::load_tail(LogPosition end) {
 
 // The read may have failed for only a moment, and a segment without a date would be the first to go.
 void BatchLog::date_unlisted(UtcTime today) {
-    for (const LogPosition from : unlisted_) {
+    for (const LogPosition from : found_unlisted_) {
+        if (!unlisted_.contains(from)) continue;
         Segment segment = index_.take(*index_.starting_at(from));
         segment.born.time = std::max(today, expiry_.age_clock().value_or(today));
         set_note(note_name(segment), to_note(segment));
         index_.add(std::move(segment));
     }
+}
+
+void BatchLog::suspect(LogPosition segment) {
+    if (has_segment(segment)) unlisted_.insert(segment);
 }
 
 void BatchLog::reserve_room_for(const std::vector<FlowEntry>& flows) {

@@ -94,7 +94,14 @@ public:
     [[nodiscard]] std::vector<Extent> suspects() const;
     [[nodiscard]] bool has_suspects() const { return !damage_.batches.empty() || !unlisted_.empty(); }
     /// Whether the start found damage, and could not tell which batches it took.
-    [[nodiscard]] bool flawed() const { return flawed_; }
+    [[nodiscard]] bool flawed() const { return flawed_notes_ || !found_unlisted_.empty(); }
+    /// Whether all of that was in entries, which a later read may find sound.
+    [[nodiscard]] bool may_heal() const { return flawed() && !flawed_notes_; }
+    /// The segments with such entries, until they have been read whole or are trimmed.
+    [[nodiscard]] const std::set<LogPosition>& unlisted() const { return unlisted_; }
+    /// Adds one of an earlier start's to those.
+    void suspect(LogPosition segment);
+    [[nodiscard]] bool has_segment(LogPosition from) const { return index_.starting_at(from) != nullptr; }
     /// Whether it found the last entry torn, as a power cut may leave it.
     [[nodiscard]] bool ended_torn() const { return ended_torn_; }
     [[nodiscard]] const Expiry& expiry() const { return expiry_; }
@@ -106,6 +113,8 @@ public:
     [[nodiscard]] bool has_room() const;
     /// A time that the log has surely reached, by the segments that are dated no later than this.
     [[nodiscard]] std::optional<UtcTime> newest_time(UtcTime no_later = UtcTime::max()) const;
+    /// The date of the last reading that was written before this start.
+    [[nodiscard]] std::optional<UtcTime> last_date() const { return last_date_; }
     [[nodiscard]] std::size_t waiting_bytes() const;
     [[nodiscard]] wire::DiskHealth health(Instant now) const;
     /// The same, but a sync that has taken seconds counts as a failure, so that the copies are made elsewhere.
@@ -158,9 +167,12 @@ private:
     Segment open_;
     Holdings holdings_;
     wire::Damage damage_;
-    bool flawed_ = false;
+    bool flawed_notes_ = false;
     bool ended_torn_ = false;
-    std::set<LogPosition> unlisted_;  ///< The segments with entries that this start could not read, and so not list.
+    std::set<LogPosition> unlisted_;
+    std::set<LogPosition>
+        found_unlisted_;  ///< The segments with entries that this start could not read, and so not list.
+    std::optional<UtcTime> last_date_;
     LogPosition emptied_to_ = 0;
     std::uint64_t reserve_ = 0;
     Duration most_uncertainty_ = 1s;  ///< No row's interval ends further after its batch's span.

@@ -10,8 +10,8 @@ namespace {
 /// It takes this many to outvote one that is wrong.
 constexpr std::size_t enough_clocks = 3;
 constexpr Duration least_step = 100ms;
-/// Peers follow a step within a few of their pings.
-constexpr Duration step_spreads = 5s;
+/// The mesh keeps a reading for less, and peers follow a step within a few of their pings.
+constexpr Duration reading_life = 5s;
 constexpr std::size_t remembered_steps = 8;
 
 Duration offset_of(UtcTime utc, Instant at) { return utc.time_since_epoch() - at.time_since_epoch(); }
@@ -20,17 +20,44 @@ Duration offset_of(UtcTime utc, Instant at) { return utc.time_since_epoch() - at
 
 PlantClock::Reckoning PlantClock::own_reckoning(Instant now) const { return {offset_of(own_.utc(now), now), {}}; }
 
-bool PlantClock::stepped_near(Instant at) const { return !compared_ || stepped_at_ > at - step_spreads; }
+void PlantClock::follow_last_life(Instant now, UtcTime last_date) {
+    formers_.push_back({now, offset_of(last_date, now), reading_life});
+}
+
+std::vector<wire::TimeSpan> PlantClock::former_dates(Instant now) const {
+    std::vector<wire::TimeSpan> dates;
+    for (const Former& former : formers_) {
+        const UtcTime date{now.time_since_epoch() + former.offset};
+        dates.push_back({date, date + former.slack});
+    }
+    return dates;
+}
+
+wire::DateShifts PlantClock::shifts(Instant now) const {
+    wire::DateShifts shifts;
+    for (const auto* formers : {&formers_, &peers_formers_}) {
+        for (const auto& [left_at, offset, slack] : *formers) {
+            const Duration least = offset - reckoning_.offset;
+            if (now < left_at + reading_life) shifts.insert(wire::date_shift(least, least + slack));
+        }
+    }
+    return shifts;
+}
 
 void PlantClock::update(Instant now, const Ring& ring) {
+    std::erase_if(formers_, [&](const Former& former) { return now >= former.left_at + reading_life; });
     std::vector<const Ring::Member*> peers;
     for (const Ring::Member& member : ring.others()) {
         if (member.round_trip) peers.push_back(&member);
     }
     if (peers.empty()) return;
-    // The clocks may have stepped while this gateway was off, and a reading from before that may come again.
+    peers_formers_.clear();
+    for (const Ring::Member* peer : peers) {
+        const Instant at = peer->pong.ping_sent_at;
+        for (const auto& [from, to] : peer->pong.former_dates)
+            peers_formers_.push_back({at, offset_of(from, at), to - from});
+    }
     const bool had_compared = std::exchange(compared_, true);
-    if (!had_compared) stepped_at_ = now;
     std::ranges::sort(peers, std::greater{}, [](const Ring::Member* peer) { return peer->pong.ping_sent_at; });
     std::vector<Reckoning> samples{own_reckoning(now)};
     // After a pause or a partition nobody answers, but what they said last still holds.
@@ -51,8 +78,9 @@ void PlantClock::update(Instant now, const Ring& ring) {
     distances.reserve(samples.size());
     for (const Reckoning sample : samples) distances.push_back(std::chrono::abs(sample.offset - offset) + sample.error);
     std::ranges::sort(distances);
-    if (had_compared && std::chrono::abs(offset - last) > least_step) {
-        stepped_at_ = now;
+    const bool has_stepped = std::chrono::abs(offset - last) > least_step;
+    if (has_stepped) formers_.push_back({now, last});
+    if (had_compared && has_stepped) {
         if (steps_.size() == remembered_steps) steps_.erase(steps_.begin());
         steps_.push_back({utc(now), offset - last});
     }

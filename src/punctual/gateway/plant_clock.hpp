@@ -5,7 +5,7 @@
 
 #include "punctual/gateway/config.hpp"
 #include "punctual/gateway/ring.hpp"
-#include "punctual/wire/control.hpp"
+#include "punctual/wire/history_rows.hpp"
 
 namespace punctual {
 
@@ -24,6 +24,8 @@ public:
         : own_(own), drift_(2e-6 * clock_ppm), reckoning_(own_reckoning(now)) {}
 
     void update(Instant now, const Ring& ring);
+    /// The last reading before this start had that date. The clocks may have stepped since, and no time have passed.
+    void follow_last_life(Instant now, UtcTime last_date);
     /// Goes on from an earlier start on the same monotonic clock, until a peer answers.
     void resume(Reckoning earlier) { reckoning_ = earlier; }
 
@@ -35,12 +37,19 @@ public:
     [[nodiscard]] std::optional<Duration> known_error() const {
         return compared_ ? std::optional(error()) : std::nullopt;
     }
-    /// Whether a peer may have labelled that moment by a time of day from the other side of a step. Just after
-    /// a start, that can't be ruled out.
-    [[nodiscard]] bool stepped_near(Instant at) const;
+    /// What the time would be now by each reckoning that this gateway has left in the last few seconds.
+    [[nodiscard]] std::vector<wire::TimeSpan> former_dates(Instant now) const;
+    /// How far from this gateway's date of a reading that of another copy may be, by its own and its peers' steps.
+    [[nodiscard]] wire::DateShifts shifts(Instant now) const;
     [[nodiscard]] const std::vector<wire::DateStep>& steps() const { return steps_; }
 
 private:
+    struct Former {
+        Instant left_at;
+        Duration offset;
+        Duration slack{};  ///< The offset may have been that much more.
+    };
+
     [[nodiscard]] Reckoning own_reckoning(Instant now) const;
 
     const WallClock& own_;
@@ -48,7 +57,8 @@ private:
     Reckoning reckoning_;
     bool compared_ = false;
     std::vector<wire::DateStep> steps_;
-    Instant stepped_at_ = Instant::min();
+    std::vector<Former> formers_;
+    std::vector<Former> peers_formers_;
 };
 
 }  // namespace punctual

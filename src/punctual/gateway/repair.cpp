@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "punctual/gateway/short_holdings.hpp"
+
 namespace punctual {
 namespace {
 
@@ -57,13 +59,16 @@ void Repair::make_offers(Instant now) {
     // An empty offer is sent too, since a peer may be waiting for one, to catch up.
     for (const Ring::Member& member : ring_.others()) {
         if (!member.works(now)) continue;
-        wire::Offer offer{std::move(offers[member.address])};
+        wire::Offer offer{coarsened(offers[member.address])};
+        offer.coarse = offer.batches != offers[member.address];
         stores_.describe(member.address, offer);
+        offer.damage.batches = coarsened(offer.damage.batches);
         offer.stored_bytes = counters_.stored_bytes;
         offer.keeps_for = config_.retention.age;
         if (const auto donor = donors_.find(member.address); donor != donors_.end() && donor->second.awaits_taken) {
             offer.taken = donor->second.offered;
             offer.taken.remove(donor->second.missing);
+            offer.taken = newest_runs(offer.taken);
         }
         ring_.send(member, offer);
     }
@@ -74,6 +79,7 @@ void Repair::on_offer(Instant now, Address from, const wire::Offer& offer) {
     Donor& donor = donors_[from];
     if (donor.missing.empty()) donor.not_before = now + settling_time;
     donor.missing = offer.batches;
+    donor.is_coarse = offer.coarse;
     donor.offered = offer.awaits_taken ? offer.batches : Holdings{};
     const bool begins_to_wait = !std::exchange(donor.awaits_taken, offer.awaits_taken) && offer.awaits_taken;
     owes_answer_ = owes_answer_ || begins_to_wait;
@@ -133,7 +139,7 @@ void Repair::on_wakeup(Instant now) {
                 continue;
             }
             donor.answer_by = now + answer_time;
-            ring_.send(address, wire::Want{std::move(wanted), donor.reached});
+            ring_.send(address, wire::Want{newest_runs(wanted), donor.reached});
         }
         fetch_at_ = std::min(fetch_at_, donor.answer_by.value_or(never));
     }
@@ -146,7 +152,7 @@ bool Repair::is_old(Instant now, std::optional<UtcTime> reached) const {
 void Repair::on_want(Address from, wire::Want want) {
     std::optional<BatchLog::Extent> extent = log_.newest_with(want.batches, want.resume);
     if (!extent && want.resume) extent = log_.newest_with(want.batches, std::nullopt);
-    if (!extent) return ring_.send(from, wire::Page{});
+    if (!extent) return ring_.send(from, wire::Page{.lacks = std::move(want.batches)});
     if (!reading_for_.insert(from).second) return;
 
     log_.read(*extent, std::nullopt,
@@ -170,8 +176,12 @@ void Repair::on_page(Instant now, Address from, const wire::Page& page) {
     if (found == donors_.end()) return;
     Donor& donor = found->second;
     donor.reached = page.reached;
-    // What it offered has been trimmed or damaged since. Its next offer will say so.
-    if (page.batches.empty()) donor.not_before = now + offer_period;
+    if (donor.is_coarse && donor.missing.overlaps(page.lacks)) {
+        donor.missing.remove(page.lacks);
+    } else if (page.batches.empty()) {
+        // What it offered has been trimmed or damaged since. Its next offer will say so.
+        donor.not_before = now + offer_period;
+    }
 
     std::size_t bytes = 0;
     wire::Page lacked{{}, page.reached, page.birth, page.age_clock};

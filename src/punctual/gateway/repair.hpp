@@ -45,6 +45,7 @@ private:
         Holdings missing;
         bool awaits_taken = false;
         bool is_current = false;  ///< Its offer has come since the directory last changed.
+        bool is_coarse = false;
         bool was_level = false;
         bool keeps_more = false;
         bool declined_some = false;  ///< Of its last offer.

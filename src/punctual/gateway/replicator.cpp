@@ -48,19 +48,16 @@ void Replicator::seal(Instant now) {
     wire::TimeSpan times{UtcTime::max(), UtcTime::min()};
     for (const Arrival& arrival : gathered_) times = times.joined({earliest(arrival), earliest(arrival)});
     rows_.clear();
+    const std::string shifts = wire::to_text(clock_.shifts(now));
+    const Buffer text(shifts.begin(), shifts.end());
     for (std::size_t i = 0; i < gathered_.size(); ++i) {
         const Arrival& arrival = gathered_[i];
         // A slow link between a host and its radio ages a message by more than the mesh can tell.
         const Duration uncertainty = std::max(arrival.uncertainty, heard_at_[i] - arrival.sent_after);
-        put_row(rows_, BatchRow{arrival.flow,
-                                wire::RowKind::arrival,
-                                arrival.serial,
-                                times.to - earliest(arrival),
-                                uncertainty + 2 * clock_.error(),
-                                view(arrival.payload),
-                                clock_.stepped_near(arrival.sent_after) ? wire::after_clock_step : std::uint8_t{0},
-                                {},
-                                arrival.payload.label});
+        put_row(rows_,
+                BatchRow{arrival.flow, wire::RowKind::arrival, arrival.serial, times.to - earliest(arrival),
+                         uncertainty + 2 * clock_.error(), view(arrival.payload),
+                         text.empty() ? std::uint8_t{0} : wire::after_clock_step, view(text), arrival.payload.label});
     }
     launch(now, times).arrivals.swap(gathered_);
     heard_at_.clear();

@@ -34,12 +34,13 @@ void merge(std::optional<GoneStore>& known, const GoneStore& news) {
     }
 }
 
-/// Whether some rows may have been on these two alone.
-bool went_together(const StoreRecord& one, const StoreRecord& other) {
-    if (!one.gone || !other.gone || one.address == other.address) return false;
-    if (one.gone->state == State::returned || other.gone->state == State::returned) return false;
-    return has(one.gone->lost_with, other.id) || has(other.gone->lost_with, one.id) ||
-           (!has_copied(one, other) && !has_copied(other, one));
+bool is_unmet(const StoreRecord& store) { return store.id == unmet_store(store.address); }
+
+/// A table that was out of date may have taken a gateway for unmet.
+bool was_met_after_all(const StoreTable& table, const StoreRecord& store) {
+    return is_unmet(store) && std::ranges::any_of(table.stores, [&](const StoreRecord& other) {
+               return other.address == store.address && other.listed_in < store.listed_in;
+           });
 }
 
 /// A gateway that the table does not know may have run all the same.
@@ -92,6 +93,17 @@ bool has_copied(const StoreRecord& holder, const StoreRecord& gone) {
     return !gone.gone || !is_open(gone) || holder.address == gone.address || has(gone.gone->copied, holder.id);
 }
 
+StoreId unmet_store(Address gateway) { return StoreId{~std::uint64_t{number(gateway)}}; }
+
+bool went_together(const StoreRecord& one, const StoreRecord& other) {
+    if (!one.gone || !other.gone || one.address == other.address) return false;
+    if (one.gone->state == State::returned || other.gone->state == State::returned) return false;
+    // A new store serves only beside one that has caught up, which would have met it.
+    if (is_unmet(one) && is_unmet(other)) return false;
+    return has(one.gone->lost_with, other.id) || has(other.gone->lost_with, one.id) ||
+           (!has_copied(one, other) && !has_copied(other, one));
+}
+
 void settle(StoreTable& table, std::span<const Address> listed) {
     for (StoreRecord& store : table.stores) {
         if (!store.gone || !is_open(store)) continue;
@@ -127,7 +139,8 @@ std::vector<StoreLoss> losses(const StoreTable& table) {
             if (!rows.mended && holder != nullptr) add({rows.times, holder->name, one.name});
         }
         for (const StoreRecord& other : table.stores) {
-            if (other.gone && one.address < other.address && went_together(one, other))
+            if (other.gone && one.address < other.address && went_together(one, other) &&
+                !was_met_after_all(table, one) && !was_met_after_all(table, other))
                 add({common_span(one.gone->span, other.gone->span), one.name, other.name});
         }
     }

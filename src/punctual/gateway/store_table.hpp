@@ -27,6 +27,11 @@ void merge(StoreTable& table, StoreId id, const wire::GoneStore& news);
 /// Whether `holder` has had all its rows copied since `gone` went, or need not.
 [[nodiscard]] bool has_copied(const wire::StoreRecord& holder, const wire::StoreRecord& gone);
 
+/// Whether some rows may have been on these two alone.
+[[nodiscard]] bool went_together(const wire::StoreRecord& one, const wire::StoreRecord& other);
+/// Stands for whatever store a gateway had that left the lists before any store in the table had met it.
+[[nodiscard]] StoreId unmet_store(Address gateway);
+
 /// Settles each gone store for which no gateway has copies left to make. `listed` are the plant's gateways.
 void settle(StoreTable& table, std::span<const Address> listed);
 

@@ -57,7 +57,8 @@ StoreTracker::StoreTracker(Instant now, const GatewayConfig& config, const Direc
       now_(now),
       marks_(config.life, notes, log_),
       second_copies_(log_),
-      gone_dates_(now, notes, log_, clock_) {
+      gone_dates_(now, notes, log_, clock_),
+      comeback_(notes, log_) {
     set_directory(directory);
     open(config, directory, notes);
     // A mark of another store may have come with files that were copied over the folder.
@@ -101,15 +102,21 @@ void StoreTracker::open(const GatewayConfig& config, const Directory& directory,
         const bool founds = never_ran && !plant_had_run.value_or(config.plant_has_run);
         kept_.doubt = {{the_beginning, doubt.to}, true, !never_ran};
         kept_.table = found ? found->table : StoreTable{.founded = founds};
+        comeback_.give_up();
         take_new_id();
         kept_.born_whole = founds;
         return;
     }
     if (is_damaged) kept_.doubt.span.from = the_beginning;
-    if (is_damaged || config.folder == wire::Folder::copied) retire_own_id();
+    const bool is_copy = config.folder == wire::Folder::copied;
+    if (!is_damaged && !is_copy) return;
+    const StoreId id = kept_.id;
+    retire_own_id();
+    if (!is_damaged && had_caught_up_) comeback_.after_copy(id, kept_.table, doubt.from);
+    if (!is_copy && had_id && log_.may_heal() && !marks_.fell_short()) comeback_.after_unreadable(id);
 }
 
-void StoreTracker::set_directory(const Directory& directory) {
+void StoreTracker::set_directory(const Directory& directory, bool was_level) {
     lists_version_ = directory.version;
     listed_.clear();
     for (const Departure& left : directory.past.departures) names_[left.address] = left.name;
@@ -121,12 +128,34 @@ void StoreTracker::set_directory(const Directory& directory) {
     name_ = names_[address_];
     has_news_ = true;
     follow_newcomer(directory);
+    follow_leaver(directory, was_level);
+    steps_ = directory.membership.steps;
+}
+
+void StoreTracker::follow_leaver(const Directory& directory, bool was_level) {
+    if (was_level && retiring_ && !is_listed(*retiring_) && directory.membership.steps == steps_ + 1) {
+        handover_.begin(kept_.table, *retiring_, lists_version_);
+        for (const StoreId id : retire_unlisted(kept_.table)) gone_dates_.on_gone(id, now_);
+        on_peers_lists(address_, lists_version_);
+    }
+    retiring_ = is_at_stage(directory, GatewayChange::Stage::retiring) ? changing_gateway(directory) : std::nullopt;
+}
+
+void StoreTracker::on_peers_lists(Address peer, std::uint64_t version) {
+    handover_.on_lists(peer, version);
+    review_handover();
+}
+
+void StoreTracker::review_handover() {
+    const auto works = [this](const Ring::Member& peer) { return peer.works(now_); };
+    if (log_.error() || !is_listed(address_) || !std::ranges::all_of(ring_.others(), works)) handover_.end();
+    handover_.review(kept_.table);
 }
 
 // A newcomer's disk counts for no row, so it takes none away. More steps than these may have made it a member between.
 void StoreTracker::follow_newcomer(const Directory& directory) {
     const std::uint32_t steps = directory.membership.steps;
-    if (newcomer_ && !is_listed(*newcomer_) && steps <= newcomer_at_step_ + 2) {
+    if (newcomer_ && !is_listed(*newcomer_) && steps <= steps_ + 2) {
         for (const StoreId id : retire_unlisted(kept_.table)) {
             const StoreRecord* store = find_store(kept_.table, id);
             if (store->address == newcomer_ && store->gone)
@@ -134,7 +163,6 @@ void StoreTracker::follow_newcomer(const Directory& directory) {
         }
     }
     newcomer_ = is_at_stage(directory, GatewayChange::Stage::catching_up) ? changing_gateway(directory) : std::nullopt;
-    newcomer_at_step_ = steps;
 }
 
 void StoreTracker::take_over() {
@@ -182,6 +210,7 @@ void StoreTracker::retire_own_id() {
     merge(kept_.table, kept_.id, {.span = kept_.doubt.span, .lost_with = copied_for_, .last_seen = own_mark});
     kept_.doubt.retired.push_back(kept_.id);
     kept_.returning.reset();
+    comeback_.give_up();
     gone_dates_.on_gone(kept_.id, started_at_);
     take_new_id();
 }
@@ -192,12 +221,30 @@ void StoreTracker::retire_unknown(StoreId id) {
     gone_dates_.on_gone(id, started_at_);
 }
 
-void StoreTracker::on_marks(Instant now, const std::vector<wire::StoreMark>& marks) {
+void StoreTracker::on_marks(Instant now, const std::vector<wire::StoreMark>& marks, const wire::StoresSeen& earlier) {
     now_ = now;
+    log_.learn({.step = earlier.largest_step});
+    std::vector<wire::StoreMark> remembered;
+    for (const wire::DatedMark& seen : earlier.marks) {
+        // The plant has lost its table since then, and has owned up to that. No later row went with this store.
+        const auto covers_it = [&](const StoreLoss& loss) {
+            return loss.span.from == the_beginning && seen.date <= loss.span.to;
+        };
+        if (find_store(kept_.table, seen.mark.store) == nullptr && std::ranges::any_of(losses_, covers_it)) continue;
+        // The disk went back at an earlier start, and it is not known how far.
+        if (seen.mark.store == kept_.id && !marks_.accounts_for(seen.mark) && seen.date < kept_.doubt.span.from)
+            kept_.doubt.span.from = the_beginning;
+        remembered.push_back(seen.mark);
+    }
+    take_marks(remembered);
+    take_marks(marks);
+    review();
+}
+
+void StoreTracker::take_marks(const std::vector<wire::StoreMark>& marks) {
     std::map<Address, int> seen;
     for (const wire::StoreMark& mark : marks) {
-        // Each can add a record for good, so one message gets no more than two for each gateway.
-        if (++seen[mark.address] > 2) continue;
+        if (++seen[mark.address] > wire::most_marks_of_a_gateway) continue;
         if (mark.address == address_) {
             check(mark);
         } else if (find_store(kept_.table, mark.store) == nullptr && names_.contains(mark.address)) {
@@ -206,10 +253,10 @@ void StoreTracker::on_marks(Instant now, const std::vector<wire::StoreMark>& mar
         }
         note_last_seen(mark);
     }
-    review();
 }
 
 void StoreTracker::check(const wire::StoreMark& mark) {
+    if (!marks_.accounts_for(mark)) comeback_.on_gone_back(mark.store);
     if (mark.store == kept_.id && !marks_.accounts_for(mark)) retire_own_id();
     if (find_store(kept_.table, mark.store) == nullptr) {
         retire_unknown(mark.store);
@@ -302,7 +349,20 @@ std::vector<StoreId> StoreTracker::retire_unlisted(StoreTable& table) const {
     }
     for (const StoreId id : unlisted)
         merge(table, id, {.span = {the_beginning, clock_.utc(now_) + clock_.error()}, .unlisted = true});
+    std::ranges::copy(retire_unmet(table), std::back_inserter(unlisted));
     return unlisted;
+}
+
+std::vector<StoreId> StoreTracker::retire_unmet(StoreTable& table) const {
+    std::vector<StoreId> unmet;
+    for (const auto& [gateway, name] : names_) {
+        if (!table.founded || is_listed(gateway) ||
+            std::ranges::count(table.stores, gateway, &StoreRecord::address) > 0)
+            continue;
+        const GoneStore gone{.span = {the_beginning, clock_.utc(now_) + clock_.error()}, .unlisted = true};
+        merge(table, StoreRecord{unmet.emplace_back(unmet_store(gateway)), gateway, name, lists_version_, gone});
+    }
+    return unmet;
 }
 
 void StoreTracker::follow_clock() {
@@ -336,6 +396,13 @@ void StoreTracker::make_second_copies() {
     std::vector<StoreId> owing;
     for (const StoreRecord& store : kept_.table.stores) {
         if (store.gone && !has_made_copies_for(store, *store.gone)) owing.push_back(store.id);
+    }
+    const auto back = std::ranges::find_if(
+        kept_.table.stores, [&](const StoreRecord& store) { return comeback_.vouches_for(kept_.table, store); });
+    if (back != kept_.table.stores.end()) {
+        owing.push_back(back->id);
+        if (second_copies_.left_for(back->id, all_time) == SecondCopies::Left::nothing)
+            comeback_.conclude(kept_.table, StoreId{ids_.bits()});
     }
     has_news_ = has_news_ || (!owing.empty() && !was_owing);
     second_copies_.keep_only(owing);
@@ -390,11 +457,14 @@ void StoreTracker::finish_catching_up() {
 
 void StoreTracker::review() {
     follow_clock();
+    comeback_.review();
+    review_handover();
     if (!heard_.empty()) {
+        for (const StoreId id : retire_unmet(kept_.table)) gone_dates_.on_gone(id, now_);
         if (kept_.catching_up) finish_catching_up();
         // Until every peer is heard, this disk may be an old one, whose copies would prove nothing.
         if (!kept_.catching_up && is_live(kept_.id)) make_second_copies();
-        settle(kept_.table, listed_);
+        settle(kept_.table, holders());
     }
     Buffer note = to_note(kept_);
     if (note == note_) return;
@@ -405,6 +475,12 @@ void StoreTracker::review() {
 }
 
 bool StoreTracker::is_listed(Address gateway) const { return std::ranges::count(listed_, gateway) > 0; }
+
+std::vector<Address> StoreTracker::holders() const {
+    std::vector<Address> holders = listed_;
+    std::erase(holders, newcomer_);
+    return holders;
+}
 
 bool StoreTracker::is_live(StoreId id) const {
     const StoreRecord* store = find_store(kept_.table, id);
@@ -468,7 +544,7 @@ void StoreTracker::qualify(const wire::TimeSpan& asked, wire::RowKind kind, wire
     // The lists may have changed since the last offer.
     StoreTable table = kept_.table;
     retire_unlisted(table);
-    for (wire::SoleHolder& holder : sole_holders(table, listed_, stored)) {
+    for (wire::SoleHolder& holder : sole_holders(table, holders(), stored)) {
         if (std::ranges::count(reply.sole_holders, holder) == 0) reply.sole_holders.push_back(std::move(holder));
     }
     for (const StoreLoss& loss : losses(table)) {

@@ -6,7 +6,9 @@
 #include <vector>
 
 #include "punctual/core/random.hpp"
+#include "punctual/gateway/comeback.hpp"
 #include "punctual/gateway/gone_dates.hpp"
+#include "punctual/gateway/handover.hpp"
 #include "punctual/gateway/plant_clock.hpp"
 #include "punctual/gateway/ring.hpp"
 #include "punctual/gateway/second_copies.hpp"
@@ -39,7 +41,9 @@ public:
     /// Whether a disk with these notes has yet to catch up.
     [[nodiscard]] static bool is_catching_up(const Notes& notes);
 
-    void set_directory(const Directory& directory);
+    /// `was_level` is whether this disk had all that the gateways which stay had offered under the last lists.
+    void set_directory(const Directory& directory, bool was_level = false);
+    void on_peers_lists(Address peer, std::uint64_t version);
     void tick(Instant now);
     /// Its last life has itself started this one, so the disk can't have gone back. Call it before any offer.
     void take_over();
@@ -56,7 +60,8 @@ public:
     /// The last that it has seen of each peer that works.
     [[nodiscard]] std::vector<wire::StoreMark> peers_marks(Instant now) const;
     /// A controller hands back the last mark that it has seen at each address, and the furthest that peers have named.
-    void on_marks(Instant now, const std::vector<wire::StoreMark>& marks);
+    /// Those of its `earlier` runs may be of any age.
+    void on_marks(Instant now, const std::vector<wire::StoreMark>& marks, const wire::StoresSeen& earlier);
 
     /// Fills in all of an offer but its batches.
     void describe(Address peer, wire::Offer& offer) const;
@@ -117,6 +122,7 @@ private:
     void retire_own_id();
     /// An earlier store at this address is gone with all its rows, and no table knew of it.
     void retire_unknown(StoreId id);
+    void take_marks(const std::vector<wire::StoreMark>& marks);
     void check(const wire::StoreMark& mark);
     void note_last_seen(const wire::StoreMark& mark);
     void widen_doubt(const StoreTable& news);
@@ -124,7 +130,11 @@ private:
     void succeed_earlier_store();
     /// Returns the stores that it has found gone.
     std::vector<StoreId> retire_unlisted(StoreTable& table) const;
+    /// The same for gateways that have left with no store on record. Only a lost store may have met theirs.
+    std::vector<StoreId> retire_unmet(StoreTable& table) const;
     void follow_newcomer(const Directory& directory);
+    void follow_leaver(const Directory& directory, bool was_level);
+    void review_handover();
     void follow_clock();
     void inherit_trims();
     void make_second_copies();
@@ -135,6 +145,8 @@ private:
     void review();
 
     [[nodiscard]] bool is_listed(Address gateway) const;
+    /// The listed gateways but for a newcomer, on whose disk no row depends.
+    [[nodiscard]] std::vector<Address> holders() const;
     [[nodiscard]] bool is_live(StoreId id) const;
     [[nodiscard]] const wire::DamagedRows* unmended_rows_in(const wire::GoneStore& gone) const;
     /// Part of this disk is damaged, and the table has no loss for it.
@@ -148,7 +160,8 @@ private:
     Address address_;
     std::string name_;
     std::optional<Address> newcomer_;  ///< The gateway that is catching up after being added.
-    std::uint32_t newcomer_at_step_ = 0;
+    std::optional<Address> retiring_;
+    std::uint32_t steps_ = 0;  ///< Of the last lists.
     std::vector<Address> listed_;
     std::map<Address, std::string> names_;  ///< Of the gateways that are listed, or have been.
     std::uint64_t lists_version_ = 0;
@@ -158,6 +171,8 @@ private:
     StoreMarks marks_;
     SecondCopies second_copies_;
     GoneDates gone_dates_;
+    Comeback comeback_;
+    Handover handover_;
 
     Kept kept_;
     Buffer note_;  ///< `kept_`, as it was last given to the log.

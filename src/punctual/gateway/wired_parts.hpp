@@ -12,6 +12,7 @@
 #include "punctual/gateway/directory_keeper.hpp"
 #include "punctual/gateway/flow_notes.hpp"
 #include "punctual/gateway/grant_book.hpp"
+#include "punctual/gateway/kinship.hpp"
 #include "punctual/gateway/lists_exchange.hpp"
 #include "punctual/gateway/mesh_peers.hpp"
 #include "punctual/gateway/renewals.hpp"
@@ -71,6 +72,7 @@ struct WiredSide::Parts {
     DirectoryKeeper directory;
     FlowNotes serial_blocks;
     Ring ring;
+    Kinship kinship{directory.directory(), notes_at_start, log, ring};
     BootKeeper boots;
     PlantClock clock;
     StoreTracker stores;

@@ -47,6 +47,7 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
         if (name.starts_with(mesh_page_prefix)) ports.mesh.on_stored_page(from_note<Buffer>(note).value_or(Buffer()));
     }
     notes_at_start.clear();
+    if (const auto date = log.last_date()) clock.follow_last_life(now, *date);
     ring.set_directory(directory.directory());
     checkpoints.on_directory(now);
     ports.mesh.set_directory(directory.directory());
@@ -158,6 +159,7 @@ void WiredSide::Parts::report(Instant now, const std::string& not_ready) {
     counters.trouble = not_ready.empty() ? revocations.obstacle(now) : not_ready;
     if (counters.trouble.empty()) counters.trouble = stores.trouble();
     if (!directory.trouble().empty()) counters.trouble = directory.trouble();
+    if (!kinship.trouble().empty()) counters.trouble = kinship.trouble();
     if (!later_links.empty())
         counters.trouble = "it can't store what a later release sends it: install that release, and restart it";
     if (counters.trouble.empty() && log.health(now) == wire::DiskHealth::slow) counters.trouble = "its disk is slow";
@@ -187,8 +189,11 @@ void WiredSide::Parts::spread_directory(Instant now) {
     for (const auto& [link, peer] : peer_links) {
         if (ring.find(peer) == nullptr) ignored.push_back(link);
     }
+    const bool was_level = std::ranges::all_of(ring.others(), [&](const Ring::Member& peer) {
+        return repair.is_level_with(peer.address) || ring.is_changing(peer.address);
+    });
     ring.set_directory(newer);
-    stores.set_directory(newer);
+    stores.set_directory(newer, was_level);
     repair.on_directory();
     for (const auto& [link, peer] : peer_links) ring.on_link_up(now, link, peer);
     // Boot counts and blocks of serials are told only as a link comes up.

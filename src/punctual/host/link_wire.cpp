@@ -187,6 +187,11 @@ void LinkWire::send(LinkId id, ByteView message) {
     connection.link->send(message);
 }
 
+void LinkWire::flush(LinkId id) {
+    const auto found = connections_.find(id);
+    if (found != connections_.end() && found->second->link != nullptr) found->second->link->flush();
+}
+
 void LinkWire::keep(Connection& connection, std::vector<Buffer>& queue, ByteView message) {
     queue.emplace_back(message.begin(), message.end());
     connection.held_bytes += message.size();

@@ -42,6 +42,7 @@ public:
     [[nodiscard]] bool understands_some() const;
 
     void send(LinkId id, ByteView message) override;
+    void flush(LinkId id) override;
     void close(LinkId id) override;
 
 private:

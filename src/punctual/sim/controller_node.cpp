@@ -37,6 +37,7 @@ void ControllerNode::start() {
     config_.instance = random_.bits();
     config_.time_of_day = time_of_day(clock(), now());
     controller_.emplace(now(), config_, *world_.controllers_directory, port_, world_.drops);
+    controller_->recall(stores_seen_);
     program_ = make_program_(now(), world_.setting(clock()), *controller_);
     port_.open(*controller_);
 }
@@ -52,6 +53,10 @@ void ControllerNode::on_paused(bool paused) {
 }
 
 void ControllerNode::wake(Instant now) {
+    if (abs(now - seen_kept_at_) >= 1s) {
+        seen_kept_at_ = now;
+        stores_seen_ = controller_->stores_seen();
+    }
     controller_->on_wakeup(now);
     if (program_->next_wakeup() <= now) program_->on_wakeup(now);
 }

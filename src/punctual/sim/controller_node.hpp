@@ -26,6 +26,8 @@ private:
 
     World& world_;
     ControllerConfig config_;
+    wire::StoresSeen stores_seen_;  ///< As in a live client's folder, which gets it once a second.
+    Instant seen_kept_at_;
     MakeControlProgram make_program_;
     Random random_;
     Network::Port& port_;

@@ -75,7 +75,6 @@ void CheckedRun::schedule(const Mishap& mishap) {
             return during([this, until] { replayer_.play(simulation_, until); }, [] {});
         case Mishap::Kind::controller_off:
             during([this] { witness_.withdraw_promises(); }, [] {});
-            during([this] { rollback_witnesses_.forget(RollbackWitnesses::primary); }, [] {});
             return during([primary] { primary->power_off(); }, [primary] { primary->power_on(); });
         case Mishap::Kind::controller_paused:
             during([primary] { primary->pause(); }, [primary] { primary->resume(); });
@@ -98,7 +97,6 @@ void CheckedRun::schedule(const Mishap& mishap) {
             // A moment later, so that its last cause can still be read at the instant of its end.
             simulation_.at(mishap.span().from + 1us,
                            [this] { shared_budget_.withdraw_promises(trial_.plant.directory); });
-            during([this] { rollback_witnesses_.forget(RollbackWitnesses::standby); }, [] {});
             return during([this] { standby_->power_off(); }, [this] { standby_->power_on(); });
     }
 }

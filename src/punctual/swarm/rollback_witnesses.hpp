@@ -8,7 +8,7 @@
 namespace punctual::swarm {
 
 /// The fault model's one excuse for a missing warning: a loss that leaves no sign is found only if a gateway or a
-/// running controller saw the store's later state. That is a rollback in place, or a gateway that came and went. This
+/// controller saw the store's later state. That is a rollback in place, or a gateway that came and went. This
 /// follows who has heard whom on the wires, and reads no message.
 ///
 /// Gateways are named by their addresses' numbers. A client that only reads is no witness, since gateways don't take
@@ -27,7 +27,7 @@ public:
 
     /// The gateway's disk has gone back to its state of `back_to`, and has lost these rows.
     void rolled_back(TrueTime now, std::size_t gateway, TrueTime back_to, std::set<Row> lost);
-    /// A controller has stopped, or a gateway has lost its disk or left the lists.
+    /// A gateway has lost its disk or left the lists. A controller that stops keeps what it knew.
     void forget(std::size_t witness);
 
     /// Whether a rollback took the row from a disk, and nobody is left who could tell.

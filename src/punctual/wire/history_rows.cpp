@@ -1,6 +1,7 @@
 #include "punctual/wire/history_rows.hpp"
 
 #include <algorithm>
+#include <sstream>
 
 namespace punctual::wire {
 namespace {
@@ -8,25 +9,63 @@ namespace {
 /// Two gateways that hear one reading both state a time that covers its sampling, give or take their clocks' errors.
 constexpr Duration most_disagreement = 1s;
 
+Duration in_seconds(std::int64_t count) {
+    constexpr std::int64_t most = codec::max_ticks / 1'000'000;
+    return std::chrono::seconds(std::clamp(count, -most, most));
+}
+
+bool allows_any_time(const HistoryRow& reading) { return reading.code == after_clock_step && reading.text.empty(); }
+
+/// The times that copies of this reading may state.
+std::vector<TimeSpan> dates_of(const HistoryRow& reading) {
+    const TimeSpan own{reading.at, reading.at + reading.uncertainty};
+    std::vector<TimeSpan> dates{own};
+    if (reading.text.empty()) return dates;
+    std::istringstream words(reading.text);
+    for (std::int64_t least = 0, most = 0; words >> least >> most;)
+        dates.push_back({own.from + in_seconds(least), own.to + in_seconds(most)});
+    return dates;
+}
+
+/// The row that is kept must still pass for the copy of any third one.
+void take_dates(HistoryRow& kept, const HistoryRow& copy) {
+    DateShifts shifts;
+    for (const HistoryRow* row : {&std::as_const(kept), &copy}) {
+        for (const auto& [from, to] : dates_of(*row)) shifts.insert(date_shift(from - kept.at, to - kept.at));
+    }
+    kept.text = allows_any_time(kept) || allows_any_time(copy) ? "" : to_text(shifts);
+    kept.code = after_clock_step;
+}
+
 bool is_copy(const HistoryRow& first, const HistoryRow& second) {
     if (first.kind != RowKind::arrival || second.kind != RowKind::arrival)
         return HistoryRow::fields(first) == HistoryRow::fields(second);
-    const auto long_before = [](const HistoryRow& earlier, const HistoryRow& later) {
-        return earlier.at + earlier.uncertainty + most_disagreement < later.at;
-    };
     if (first.payload != second.payload) return false;
-    if (first.code == after_clock_step || second.code == after_clock_step) return true;
-    return !long_before(first, second) && !long_before(second, first);
+    if (allows_any_time(first) || allows_any_time(second)) return true;
+    const auto agree = [](const TimeSpan& one, const TimeSpan& other) {
+        return one.overlaps({other.from - most_disagreement, other.to + most_disagreement});
+    };
+    const std::vector<TimeSpan> dates = dates_of(first);
+    return std::ranges::find_first_of(dates, dates_of(second), agree) != dates.end();
 }
 
 }  // namespace
+
+DateShift date_shift(Duration least, Duration most) {
+    return {floor<std::chrono::seconds>(least).count(), ceil<std::chrono::seconds>(most).count()};
+}
+
+std::string to_text(const DateShifts& shifts) {
+    std::string text;
+    for (const auto& [least, most] : shifts) text += std::to_string(least) + ' ' + std::to_string(most) + ' ';
+    return text;
+}
 
 void add_once(HistoryRows& rows, HistoryRow row) {
     std::vector<HistoryRow>& alike = rows[row.serial];
     const auto copy = std::ranges::find_if(alike, [&](const HistoryRow& other) { return is_copy(row, other); });
     if (copy != alike.end()) {
-        // It must still pass for the copy of any third one.
-        if (row.kind == RowKind::arrival) copy->code |= row.code;
+        if (row.kind == RowKind::arrival && (copy->code | row.code) == after_clock_step) take_dates(*copy, row);
         return;
     }
     const auto place = std::ranges::upper_bound(alike, row.at, {}, &HistoryRow::at);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "punctual/wire/control.hpp"
@@ -14,8 +15,15 @@ namespace punctual::wire {
 using HistoryRows = std::map<Serial, std::vector<HistoryRow>>;
 
 /// The `code` of an arrival that was stored just after its gateway's time of day had stepped. Another gateway's copy
-/// may then state any time.
+/// may then state another time, which the row's `text` gives as shifts. Rows of 0.3.0 have none, and allow any time.
 inline constexpr std::uint8_t after_clock_step = 1;
+
+/// From a row's date to that of a possible copy: the least and the most, in seconds.
+using DateShift = std::pair<std::int64_t, std::int64_t>;
+using DateShifts = std::set<DateShift>;
+
+[[nodiscard]] DateShift date_shift(Duration least, Duration most);
+[[nodiscard]] std::string to_text(const DateShifts& shifts);
 
 /// Does nothing if `rows` has a copy of it.
 void add_once(HistoryRows& rows, HistoryRow row);

@@ -38,6 +38,9 @@ struct StoreMark {
     static auto fields(auto& self) { return std::tie(self.store, self.start, self.progress, self.life, self.address); }
 };
 
+/// Each mark that a client hands back can add a record to the table for good, so only this many count.
+inline constexpr int most_marks_of_a_gateway = 2;
+
 struct DatedMark {
     StoreMark mark;
     UtcTime date;  ///< When it was seen, by the gateways' time of day.

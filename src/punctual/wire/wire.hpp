@@ -42,6 +42,8 @@ public:
     virtual ~Wire() = default;
     /// Copies the message.
     virtual void send(LinkId link, ByteView message) = 0;
+    /// Writes out what has been sent, which may otherwise wait for the end of the driver's turn.
+    virtual void flush(LinkId /*link*/) {}
     /// Answered by `on_link_down`. What was not yet delivered may be lost.
     virtual void close(LinkId link) = 0;
 };

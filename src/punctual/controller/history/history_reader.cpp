@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "punctual/controller/history/plant_date.hpp"
 #include "punctual/controller/status.hpp"
 #include "punctual/core/membership.hpp"
 #include "punctual/wire/history_rows.hpp"
@@ -19,6 +20,8 @@ constexpr Duration redial_time = 1s;
 // After a longer gap between its own calls, it is the reader that was silent.
 constexpr Duration longest_stall = 1s;
 constexpr Duration waking_time = 1500ms;
+// From a receipt until its command has a row, if its issuer or the gateway that carried it lives.
+constexpr Duration writing_time = 2s;
 
 UtcTime within_wire_range(UtcTime time) {
     const Duration most{codec::max_ticks};
@@ -35,13 +38,18 @@ bool is_valve(const Directory& directory, FlowId flow) {
     return std::ranges::any_of(directory.flows, listed) || std::ranges::any_of(directory.past.flows, removed);
 }
 
-/// Of the rows with one serial, the commands that were asked for. A gateway's row stands in for the issuer's.
-std::vector<HistoryRow> commands_among(std::vector<HistoryRow> rows, const HistoryQuery& query) {
+/// Of the rows with one serial, the commands that were asked for. A gateway's row stands in for the issuer's. So does
+/// a receipt from before `settled`, by when either would have been stored.
+std::vector<HistoryRow> commands_among(std::vector<HistoryRow> rows, const HistoryQuery& query, UtcTime settled) {
     const auto has = [&](RowKind kind) { return std::ranges::count(rows, kind, &HistoryRow::kind) > 0; };
-    const auto carried = std::ranges::find(rows, RowKind::carried, &HistoryRow::kind);
-    if (carried != rows.end() && !has(RowKind::command)) {
-        carried->kind = RowKind::command;
-        carried->code = number(has(RowKind::arrival) ? CommandOutcome::confirmed : CommandOutcome::unknown);
+    auto stand_in = std::ranges::find(rows, RowKind::carried, &HistoryRow::kind);
+    if (stand_in == rows.end())
+        stand_in = std::ranges::find_if(
+            rows, [&](const HistoryRow& row) { return row.kind == RowKind::arrival && row.at < settled; });
+    if (stand_in != rows.end() && !has(RowKind::command)) {
+        if (stand_in->kind == RowKind::arrival) stand_in->text.clear();
+        stand_in->code = number(has(RowKind::arrival) ? CommandOutcome::confirmed : CommandOutcome::unknown);
+        stand_in->kind = RowKind::command;
     }
     std::erase_if(rows, [&](const HistoryRow& row) {
         return row.kind != RowKind::command || row.at + row.uncertainty < query.from || row.at >= query.to;
@@ -180,14 +188,18 @@ void HistoryReader::end_page(Instant now, Job job) {
             if (!receipts || !merged.contains(row.serial)) add_once(merged, std::move(row));
         }
     }
+    const UtcTime settled = latest_date(gateways_, now, now - writing_time).value_or(UtcTime::max());
     for (auto& [serial, alike] : merged) {
         if (whole_until && serial > *whole_until) break;
-        if (job.request.with_carried) alike = commands_among(std::move(alike), job.query);
+        if (job.request.with_carried) alike = commands_among(std::move(alike), job.query, settled);
         if (alike.empty()) continue;
         answer.more = answer.rows.size() >= job.query.limit;
         if (answer.more) break;
         for (HistoryRow& row : alike) {
-            if (row.kind == RowKind::arrival) row.code = 0;
+            if (row.kind == RowKind::arrival) {
+                row.code = 0;
+                row.text.clear();
+            }
             answer.rows.push_back(std::move(row));
         }
     }

@@ -1,6 +1,7 @@
 #include "punctual/controller/history/note_writer.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "punctual/controller/control_port.hpp"
 #include "punctual/controller/history/plant_date.hpp"
@@ -10,9 +11,31 @@ namespace {
 
 // Small enough not to hold up the readings that share a disk with it.
 constexpr std::ptrdiff_t batch_rows = 1500;
+// Changes go without waiting for earlier batches, unless this much is unanswered.
+constexpr std::size_t most_batches = 64;
+constexpr std::ptrdiff_t most_rows = 2 * batch_rows;
+// A full writer is then empty in about a second.
+constexpr int last_batches_a_beat = 16;
 constexpr Duration patience = 700ms;
 // From the last rows that a dying controller gets written until its standby is in charge, with some slack.
 constexpr Duration takeover = 1500ms;
+
+bool has_room(const wire::Notes& batch) { return std::ssize(batch.rows) < batch_rows; }
+
+void fill(wire::Notes& batch, std::deque<wire::HistoryRow>& rows) {
+    for (; !rows.empty() && has_room(batch); rows.pop_front()) batch.rows.push_back(std::move(rows.front()));
+}
+
+void list_statuses(auto&& rows, std::vector<wire::WrittenStatus>& statuses) {
+    for (const wire::HistoryRow& row : rows) {
+        if (row.kind == wire::RowKind::status) statuses.push_back({row.flow, row.serial, row.code});
+    }
+}
+
+bool is_prompt(Instant now, GatewayLinks& gateways, LinkId link) {
+    const GatewayLink* gateway = gateways.find(link);
+    return gateway != nullptr && gateway->prompt(now);
+}
 
 }  // namespace
 
@@ -57,23 +80,20 @@ void NoteWriter::drop_one() {
     }
 }
 
-void NoteWriter::fill_batch() {
-    const auto has_room = [this] { return std::ssize(sent_.rows) < batch_rows; };
-    const auto take = [&](std::deque<wire::HistoryRow>& rows) {
-        for (; !rows.empty() && has_room(); rows.pop_front()) sent_.rows.push_back(std::move(rows.front()));
-    };
-    take(changes_);
-    for (; !dropped_.empty() && has_room(); dropped_.erase(dropped_.begin())) {
+wire::Notes NoteWriter::fill_batch() {
+    wire::Notes batch{++last_batch_};
+    fill(batch, changes_);
+    for (; !dropped_.empty() && has_room(batch); dropped_.erase(dropped_.begin())) {
         const auto& [what, span] = *dropped_.begin();
-        sent_.rows.push_back({.flow = what.first,
+        batch.rows.push_back({.flow = what.first,
                               .kind = wire::RowKind::dropped,
                               .at = span.from,
                               .uncertainty = span.to - span.from,
                               .code = number(what.second)});
     }
-    take(commands_);
-    take(unsent_commands_);
-    ++sent_.batch;
+    fill(batch, commands_);
+    fill(batch, unsent_commands_);
+    return batch;
 }
 
 Serial NoteWriter::last_status(FlowId flow) const {
@@ -82,12 +102,9 @@ Serial NoteWriter::last_status(FlowId flow) const {
 }
 
 std::vector<wire::WrittenStatus> NoteWriter::statuses_on_their_way() const {
-    std::vector<wire::WrittenStatus> statuses;
-    const auto list = [&](const wire::HistoryRow& row) {
-        if (row.kind == wire::RowKind::status) statuses.push_back({row.flow, row.serial, row.code});
-    };
-    std::ranges::for_each(sent_.rows, list);
-    if (sent_.rows.empty()) std::for_each_n(changes_.begin(), std::min(std::ssize(changes_), batch_rows), list);
+    std::vector<wire::WrittenStatus> statuses = sent_early_;
+    for (const Sent& batch : sent_) list_statuses(batch.notes.rows, statuses);
+    if (may_send_more()) list_statuses(changes_ | std::views::take(batch_rows), statuses);
     return statuses;
 }
 
@@ -103,26 +120,51 @@ void NoteWriter::take_over(UtcTime now) {
     aside_.clear();
 }
 
-void NoteWriter::flush(Instant now, GatewayLinks& gateways) {
-    const auto is_prompt = [&](LinkId link) {
-        const GatewayLink* gateway = gateways.find(link);
-        return gateway != nullptr && gateway->prompt(now);
-    };
-    if (idle() || (now < retry_at_ && (!sent_to_ || is_prompt(*sent_to_)))) return;
+bool NoteWriter::may_send_more() const {
+    std::ptrdiff_t rows = 0;
+    for (const Sent& batch : sent_) rows += std::ssize(batch.notes.rows);
+    return sent_.size() < most_batches && rows < most_rows;
+}
+
+std::optional<LinkId> NoteWriter::choose(Instant now, GatewayLinks& gateways) {
     const std::vector<LinkId> links = gateways.choose(now, 1);
-    if (links.empty()) return;
+    if (links.empty()) return std::nullopt;
     follow_gateways(now, gateways);
-    if (!has_gateways_time_) return;
-    if (sent_.rows.empty()) fill_batch();
-    gateways.send(links, sent_);
-    sent_to_ = is_prompt(links.front()) ? std::optional(links.front()) : std::nullopt;
-    retry_at_ = now + patience;
+    return has_gateways_time_ ? std::optional(links.front()) : std::nullopt;
+}
+
+void NoteWriter::send(Instant now, GatewayLinks& gateways, LinkId link, Sent& batch) {
+    gateways.send(link, batch.notes);
+    gateways.flush(link);
+    batch.to = is_prompt(now, gateways, link) ? std::optional(link) : std::nullopt;
+    batch.retry_at = now + patience;
+}
+
+void NoteWriter::flush(Instant now, GatewayLinks& gateways) {
+    sent_early_.clear();
+    for (Sent& batch : sent_) {
+        if (now < batch.retry_at && (!batch.to || is_prompt(now, gateways, *batch.to))) continue;
+        if (const auto link = choose(now, gateways)) send(now, gateways, *link, batch);
+    }
+    for (int count = is_ending_ ? last_batches_a_beat : 1; count > 0 && (waiting() > 0 || !dropped_.empty()); --count) {
+        if (!is_ending_ && (!std::ranges::all_of(sent_, &Sent::is_early) || !may_send_more())) return;
+        if (const auto link = choose(now, gateways)) send(now, gateways, *link, sent_.emplace_back(Sent{fill_batch()}));
+    }
+}
+
+void NoteWriter::send_changes(Instant now, GatewayLinks& gateways) {
+    while (!changes_.empty() && may_send_more()) {
+        const std::optional<LinkId> link = choose(now, gateways);
+        if (!link) return;
+        Sent& batch = sent_.emplace_back(Sent{{++last_batch_}, true});
+        fill(batch.notes, changes_);
+        list_statuses(batch.notes.rows, sent_early_);
+        send(now, gateways, *link, batch);
+    }
 }
 
 void NoteWriter::on_kept(const wire::NotesKept& kept) {
-    if (kept.batch != sent_.batch) return;
-    sent_.rows.clear();
-    retry_at_ = long_ago;
+    std::erase_if(sent_, [&](const Sent& batch) { return batch.notes.batch == kept.batch; });
 }
 
 }  // namespace punctual::control

@@ -8,7 +8,7 @@
 
 namespace punctual::control {
 
-/// Gets changes of status and outcomes of commands into the gateways' history, a batch at a time.
+/// Gets changes of status and outcomes of commands into the gateways' history.
 class NoteWriter {
 public:
     /// Minutes of a large plant's commands. When it is full, commands that were never sent go first, then the other
@@ -22,22 +22,38 @@ public:
     /// For a row that is the primary's to write. It may have died, so the newest wait for `take_over`.
     void set_aside(wire::HistoryRow row);
     void take_over(UtcTime now);
-    /// Sends the next batch, or the last one again if its gateway has not answered or has gone.
+    /// Sends the next batch, or earlier ones again if their gateways have not answered or have gone.
     void flush(Instant now, GatewayLinks& gateways);
+    /// Sends the changes of state that wait. Call it before the application hears of them, since it may be killed then.
+    void send_changes(Instant now, GatewayLinks& gateways);
+    /// From now on no batch waits for an answer. A gateway that is alone gives none, but stores what it is sent.
+    void wind_up() { is_ending_ = true; }
     void on_kept(const wire::NotesKept& kept);
-    /// The changes of status in the batch that `flush` has sent, or else will send.
+    /// The changes of status that are unanswered, or were sent since the last `flush`, or go with the next.
     [[nodiscard]] std::vector<wire::WrittenStatus> statuses_on_their_way() const;
     /// The serial of the flow's last change of status that was added, or 0.
     [[nodiscard]] Serial last_status(FlowId flow) const;
-    [[nodiscard]] bool idle() const { return waiting() == 0 && dropped_.empty() && sent_.rows.empty(); }
+    [[nodiscard]] bool idle() const { return waiting() == 0 && dropped_.empty() && sent_.empty(); }
 
 private:
+    struct Sent {
+        wire::Notes notes;
+        bool is_early = false;     ///< It has only changes.
+        std::optional<LinkId> to;  ///< If that gateway was prompt then.
+        Instant retry_at = long_ago;
+    };
+
+    [[nodiscard]] bool may_send_more() const;
+    /// Nothing unless a gateway answers, and the rows have its date.
+    std::optional<LinkId> choose(Instant now, GatewayLinks& gateways);
+    static void send(Instant now, GatewayLinks& gateways, LinkId link, Sent& batch);
     void follow_gateways(Instant now, const GatewayLinks& gateways);
     void drop_one();
-    void fill_batch();
+    wire::Notes fill_batch();
     [[nodiscard]] std::size_t waiting() const { return changes_.size() + commands_.size() + unsent_commands_.size(); }
 
     Duration offset_{};  ///< The rows' time of day less the monotonic clock.
+    bool is_ending_ = false;
     bool has_gateways_time_ = false;
     std::deque<wire::HistoryRow> changes_;
     std::deque<wire::HistoryRow> commands_;
@@ -45,9 +61,9 @@ private:
     std::map<std::pair<FlowId, wire::RowKind>, wire::TimeSpan> dropped_;
     std::deque<wire::HistoryRow> aside_;
     std::map<FlowId, Serial> last_statuses_;
-    wire::Notes sent_;
-    std::optional<LinkId> sent_to_;  ///< If that gateway was prompt then.
-    Instant retry_at_ = long_ago;
+    std::vector<Sent> sent_;
+    std::uint64_t last_batch_ = 0;
+    std::vector<wire::WrittenStatus> sent_early_;  ///< By `send_changes`, since the last `flush`.
 };
 
 }  // namespace punctual::control

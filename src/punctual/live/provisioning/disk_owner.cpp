@@ -5,6 +5,7 @@
 
 #include "punctual/core/lineage.hpp"
 #include "punctual/gateway/directory_keeper.hpp"
+#include "punctual/gateway/kinship.hpp"
 #include "punctual/gateway/store_tracker.hpp"
 #include "punctual/gateway/stored_format.hpp"
 #include "punctual/host/boot_counter_file.hpp"
@@ -65,8 +66,9 @@ void DiskOwner::prepare() const {
 Notes DiskOwner::take(DiskWriter& writer) const {
     const StoreContents contents = writer.contents();
     judge(contents);
-    const StoreWrite naming{.notes = {{plant_note, to_note(plant_)}}};
-    if (find_note<Buffer>(contents.notes, plant_note) != plant_ && writer.write(naming)) return naming.notes;
+    StoreWrite naming{.notes = adopt_ ? Kinship::vouching_notes() : Notes{}};
+    if (find_note<Buffer>(contents.notes, plant_note) != plant_) naming.notes[plant_note] = to_note(plant_);
+    if (!naming.notes.empty() && writer.write(naming)) return naming.notes;
     try {
         if (!exists(folder_ / named_file)) net::write_private_file(folder_ / named_file, "");
     } catch (const std::system_error&) {

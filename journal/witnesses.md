@@ -1,0 +1,30 @@
+# Who can show that every store has gone back
+
+## The problem
+
+Stores that are rolled back together agree with each other. [Store ids](store-ids.md) made a running controller a witness, but whatever takes all gateways back often restarts the controller too.
+
+## Options
+
+| witness | verdict |
+|---|---|
+| Every crash, as in 0.2.0 | Dropped before: 696 of 696 answers warned needlessly |
+| A file elsewhere on the gateway's machine | Not built. A snapshot of the machine takes it along, and the service has no home |
+| A founding command that works once | Not built. It breaks every script that deploys a plant, and a folder that is copied after it is a first folder again |
+| The folder of each client that may command | Chosen. Promised readings go to such a client, and it already gets every mark |
+| Readers' folders | Dropped. A reader could then put losses on record and spend every budget |
+| Devices | Not built. They would have to be told marks and report them, which changes frames |
+
+A mark in a file may be of any age, which raised two cases. So each is kept with its date.
+
+- A client comes back weeks after every machine was replaced. Its stores are unknown, and would have been lost anew, up to the latest start. An unknown store is now ignored if a loss on record covers its date.
+- The gateways have restarted again since the rollback. The doubt of this start then misses the lost time, so the loss runs from the beginning.
+
+## What is left
+
+| case | the two histories | can a design tell them apart? |
+|---|---|---|
+| Gateways and every commander's folder go back, or are new | The plant ran on, or it was off | Only through devices that ran on, or readers. That is open. If those went back too, every byte is the same |
+| Every gateway has the stores of one other plant of 0.1.0, with the same lists | They are this plant's, or the other's | Not from their contents, since nothing in them depends on a key. Asking at every upgrade gets the same answer in both |
+| All gateways start blank from later folders, though only one had run | Its peer never started, or ran and was replaced too | No. The one disk that knew is gone, and a folder that never ran equals a fresh copy. Only the operator knows, and says so by leaving the peer its first folder |
+| Only lost disks saw their clocks be wrong | The lost rows bore right dates, or any others | No, by the gateways or by devices, which have no time of day. The loss is reported for the time at which the rows were really sampled |

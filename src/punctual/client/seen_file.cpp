@@ -1,0 +1,73 @@
+#include "punctual/client/seen_file.hpp"
+
+#include <unistd.h>
+
+#include <boost/crc.hpp>
+#include <thread>
+
+#include "punctual/net/credential_file.hpp"
+#include "punctual/net/files.hpp"
+
+// The file is overwritten in place, so that a full disk takes it and a backup meets no draft that vanishes. Several
+// processes may share it, and an earlier, longer text may leave its end behind.
+namespace punctual::client {
+namespace {
+
+constexpr Duration exit_patience = 500ms;
+constexpr std::string_view heading = "punctual stores seen 1\n";
+
+std::string text_of(const wire::StoresSeen& seen) {
+    Buffer bytes = encoded(seen);
+    boost::crc_32_type crc;
+    crc.process_bytes(bytes.data(), bytes.size());
+    encode(bytes, std::uint32_t{crc.checksum()});
+    return std::string(heading).append(bytes.begin(), bytes.end());
+}
+
+wire::StoresSeen seen_in(const std::string& text) {
+    if (!text.starts_with(heading)) return {};
+    const Buffer bytes(text.begin() + heading.size(), text.end());
+    codec::Decoder decoder(bytes);
+    wire::StoresSeen seen;
+    decoder.take(seen);
+    return decoder.ok() && text.starts_with(text_of(seen)) ? seen : wire::StoresSeen{};
+}
+
+void overwrite(const std::filesystem::path& path, const std::string& text) {
+    const net::Descriptor file = net::open_file(path, O_WRONLY | O_CREAT);
+    net::require_success(
+        write(file.number(), text.data(), text.size()) == std::ssize(text) && fdatasync(file.number()) == 0,
+        path.native());
+}
+
+}  // namespace
+
+SeenFile::SeenFile(const Access& access) {
+    if (!access.credential.file || !net::identity_of(access.credential).may_command()) return;
+    path_ = absolute(access.credential.file->path()).parent_path() / name;
+    try {
+        last_ = seen_in(net::read_file(path_));
+    } catch (const std::system_error&) {
+        last_ = {};
+    }
+}
+
+bool SeenFile::is_written(Duration patience) {
+    return !written_.valid() || written_.wait_for(patience) == std::future_status::ready;
+}
+
+void SeenFile::keep(const wire::StoresSeen& seen) {
+    if (path_.empty() || !is_written(0s) || std::exchange(last_, seen) == seen) return;
+    // A failure ends in the future, and the next mark is tried all the same. A disk that hangs holds only this thread.
+    std::packaged_task<void()> task([path = path_, text = text_of(seen)] { overwrite(path, text); });
+    written_ = task.get_future();
+    std::thread(std::move(task)).detach();
+}
+
+void SeenFile::finish(const wire::StoresSeen& seen) {
+    if (!is_written(exit_patience)) return;
+    keep(seen);
+    is_written(exit_patience);
+}
+
+}  // namespace punctual::client
