@@ -7,4 +7,4 @@
 - **Result.** None of seeds 1 to 60 is under 0.995. The mesh had changed again by then, so these are other draws than the five.
 - **Not taken.** The present pace at all times. A bad path would then spend its budget down to the lower reserve, and wait as long below that.
 - **Cost.** If such a flow's alarm meets an outage before its old misses have aged, it is marked sooner than 2 s.
-- **Test.** `Marks.AfterAChangeACalmSensorReturnsWithTheBudgetForAnOutageAtItsOwnPace`.
+- **Undone,** with its two tests, since it [let a short stall overdraw the window](pardoned-sensor-overdraws-in-a-stall.md). The case `late-gateway` keeps its limit.

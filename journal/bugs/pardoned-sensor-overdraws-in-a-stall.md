@@ -6,6 +6,6 @@
 - **Fix.** An alarm's start or end wipes out relapses as before, and leaves the reserve alone.
 - **Second fix.** The same tester showed that a controller's own stall counted as a gateway's return, since its count of answers rose as it woke. Only a gateway that comes while the controller listens now lowers the reserve.
   And a sensor that has returned with the smaller reserve is marked as soon as an alarm is seen, unless it has the larger by then. So it promises no alarm that 0.1.0 would not have.
-- **Cost.** Such a sensor is out for its alarm. After a restart of all gateways, flows need the full reserve.
-- **Left open.** An alarm that begins within [a stall](K11c-late-controller-window.md), or three readings before it, is not seen in time.
-- **Tests.** `SpentInAnAlarm.*`, of which `LimitAfterAGatewaysReturn*` shows what is left.
+- **Third fix.** An alarm that began within [a stall](K11c-late-controller-window.md) was still not seen in time. A sensor now always needs the whole reserve to return.
+- **Cost.** A calm sensor with under 42 of 100 misses left stays out until they age, even when a gateway has mended its path. On seeds 1 to 20 of the case `late-gateway`, the worst share fell from 0.9999 to 0.9978.
+- **Tests.** `SpentInAnAlarm.*`.

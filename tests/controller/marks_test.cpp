@@ -61,45 +61,6 @@ TEST_P(AllLate, ASlowFlowIsMarkedByItsThirdReadingAndStaysSo) {
 
 INSTANTIATE_TEST_SUITE_P(PeriodMs, AllLate, testing::Values(1000, 2000, 4000, 10'000));
 
-TEST_F(Marks, AfterAChangeACalmSensorReturnsWithTheBudgetForAnOutageAtItsOwnPace) {
-    spec.period = 250ms;
-    gateways[2].running = false;
-    Seat& seat = add({pressure});
-    readings(300);
-    repeat(60 * 25, spec.period, [&](int i) { sample(pressure, i % 25 == 24 ? std::nullopt : std::optional(10ms)); });
-    readings(12, std::nullopt);
-    readings(100);
-    ASSERT_EQ(seat.controller.status(pressure).cause, Cause::budget_spent);
-    gateways[2].running = true;
-    readings(40);
-    ASSERT_EQ(seat.state(pressure), FlowState::admitted);
-
-    const int left = seat.controller.status(pressure).budget_left;
-    int missed = 0;
-    for (; seat.state(pressure) == FlowState::admitted; run_for(spec.min_period), ++missed)
-        sample(pressure, std::nullopt);
-    EXPECT_LE(missed, left) << "in an alarm that is lost whole";
-}
-
-TEST_F(Marks, OneForMissesFromJustBeforeAGatewayCameNeedsNoBudgetForAnAlarm) {
-    spec.period = 250ms;
-    gateways[2].running = false;
-    const Seat& seat = add({pressure});
-    readings(100);
-    for (int i = 0; i < 58; ++i) {
-        readings(1, std::nullopt);
-        readings(29);
-    }
-    ASSERT_EQ(seat.state(pressure), FlowState::admitted);
-    readings(4, std::nullopt);
-    gateways[2].running = true;
-    readings(6, std::nullopt);
-    readings(40);
-    ASSERT_EQ(seat.marks(pressure).size(), 1);
-    EXPECT_LT(seat.controller.status(pressure).budget_left, 42);
-    EXPECT_EQ(seat.state(pressure), FlowState::admitted);
-}
-
 /// Two outages in an alarm have left a sensor too little for a third, and the alarm has ended.
 struct SpentInAnAlarm : Marks {
     SpentInAnAlarm() {
@@ -135,14 +96,6 @@ TEST_F(SpentInAnAlarm, AStallOfTheControllerIsNoGatewaysReturn) {
     EXPECT_EQ(seat->controller.status(pressure).cause, Cause::budget_spent);
 }
 
-TEST_F(SpentInAnAlarm, OneThatAGatewaysReturnLetBackIsMarkedAsItsNextAlarmBegins) {
-    gateways[2].running = true;
-    readings(40);
-    ASSERT_EQ(seat->state(pressure), FlowState::admitted);
-    alarm(10);
-    EXPECT_EQ(seat->controller.status(pressure).cause, Cause::budget_spent);
-}
-
 TEST_F(SpentInAnAlarm, OneWhoseMissesHaveAgedSinceThenKeepsItsPromiseInAnAlarm) {
     gateways[2].running = true;
     readings(2000);
@@ -152,9 +105,9 @@ TEST_F(SpentInAnAlarm, OneWhoseMissesHaveAgedSinceThenKeepsItsPromiseInAnAlarm) 
     EXPECT_EQ(seat->state(pressure), FlowState::admitted);
 }
 
-TEST_F(SpentInAnAlarm, LimitAfterAGatewaysReturnAnAlarmThatBeginsInAStallOverdrawsWhatIsLeft) {
+TEST_F(SpentInAnAlarm, AfterAGatewaysReturnAnAlarmThatBeginsInAStallStaysWithinWhatIsLeft) {
     gateways[2].running = true;
-    readings(40);
+    for (int i = 0; i < window_messages && seat->state(pressure) != FlowState::admitted; ++i) readings(1);
     ASSERT_EQ(seat->state(pressure), FlowState::admitted);
     const int left = seat->controller.status(pressure).budget_left;
     const std::size_t handed_over = seat->readings.size();
@@ -163,7 +116,7 @@ TEST_F(SpentInAnAlarm, LimitAfterAGatewaysReturnAnAlarmThatBeginsInAStallOverdra
     seat->running = true;
     run_for(1ms);
     const int missed = 34 - static_cast<int>(seat->readings.size() - handed_over);
-    expect_known_issue(missed, {.right = testing::Le(left), .at_worst = testing::Le(32)});
+    EXPECT_LE(missed, left);
 }
 
 /// A valve is sent a command every second, and for 8 s a hop warns and every third is lost.

@@ -497,10 +497,9 @@ int ReadingFlow::at_risk() const {
 }
 
 int ReadingFlow::reserve(int budget) const {
-    // Misses from before a change are no reason to wait for the budget of an alarm that it does not have.
-    const Duration spacing = pardoned() ? pace().declared() : spec().min_period;
     // A smaller budget ends an outage's promise sooner, so it needs no more than most of itself.
-    return static_cast<int>(std::max<std::int64_t>(2, std::min<std::int64_t>(notice / spacing + 2, budget * 3 / 4)));
+    return static_cast<int>(
+        std::max<std::int64_t>(2, std::min<std::int64_t>(notice / spec().min_period + 2, budget * 3 / 4)));
 }
 
 Instant ReadingFlow::silent_too_long_at() const { return settled_until_ + pace().declared() + usual_silence; }
