@@ -381,8 +381,7 @@ TEST(AssumedMisses, AreGivenBackIfTheSensorWasFrozenAndLostItsReadingsOnlyAfterw
     EXPECT_EQ(plant.charged(), 0);
 }
 
-// A report has only the gaps between readings, so it does not date the first.
-TEST(AssumedMisses, KnownIssueStayForASensorsFirstReadingThatIsLostAfterAMark) {
+TEST(AssumedMisses, AreGivenBackForASensorsFirstReadingThatIsLostAfterAMark) {
     Plant plant(20s, 20s, 0.999);
     plant.next_reading += 15s;
     plant.run(9s);
@@ -392,7 +391,19 @@ TEST(AssumedMisses, KnownIssueStayForASensorsFirstReadingThatIsLostAfterAMark) {
     plant.heard = true;
     plant.run(60s);
     ASSERT_EQ(plant.missed, 0);
-    expect_known_issue(plant.charged(), {.right = testing::Eq(0), .at_worst = testing::Eq(1)});
+    EXPECT_EQ(plant.charged(), 0);
+}
+
+TEST(AssumedMisses, StayForASensorsFirstReadingThatIsLostBeforeTheMark) {
+    Plant plant(20s, 20s, 0.999);
+    plant.next_reading += 9300ms;
+    plant.run(9s);
+    plant.heard = false;
+    plant.run(10s);
+    plant.heard = true;
+    plant.run(60s);
+    ASSERT_EQ(plant.missed, 1);
+    EXPECT_EQ(plant.charged(), 1);
 }
 
 TEST(SmallBudget, IsNotTheStatedCauseIfEveryCommandIsLost) {

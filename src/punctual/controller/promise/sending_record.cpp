@@ -70,7 +70,7 @@ std::optional<Instant> SendingRecord::due(Serial next, Duration period) const {
 }
 
 void SendingRecord::leave_out_later_life(Exposure& exposure, Instant ended) const {
-    if (log_.start && log_.start->serial > exposure.from && earliest(reported_at_, log_.start->ago) > ended)
+    if (log_.start && log_.start->serial >= exposure.from && earliest(reported_at_, log_.start->ago) > ended)
         exposure.end_before(log_.start->serial);
 }
 

@@ -33,7 +33,7 @@ public:
     /// The soonest that the reading `next` will be sent if the sensor keeps its pace, or else about its `period`.
     [[nodiscard]] std::optional<Instant> due(Serial next, Duration period) const;
 
-    /// Leaves the device's present life out of an exposure, if it began after that had `ended`.
+    /// Leaves the device's present life out of an exposure, if its first reading came after that had `ended`.
     void leave_out_later_life(Exposure& exposure, Instant ended) const;
     /// The most readings that the exposure can hold, or `at_most` if that is fewer.
     [[nodiscard]] std::int64_t most_in(const Exposure& exposure, std::int64_t at_most) const;

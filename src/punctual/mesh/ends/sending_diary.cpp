@@ -5,7 +5,7 @@
 namespace punctual::mesh {
 
 SendingDiary::SendingDiary(Instant now, const FlowSpec& flow, Serial first_serial, BurstNote& note)
-    : note_(note), first_serial_(first_serial), opened_(now), period_(flow.period) {
+    : note_(note), first_serial_(first_serial), silent_until_(now), period_(flow.period) {
     change(now, flow);
 }
 
@@ -16,7 +16,11 @@ void SendingDiary::change(Instant now, const FlowSpec& flow) {
 
 void SendingDiary::on_reading(Instant now) {
     const std::optional<Instant> before = std::exchange(last_reading_, now);
-    if (!before) return;
+    if (!before) {
+        silent_until_ = now;
+        reported_before_reading_ = told_spell_.has_value();
+        return;
+    }
     if (slot_ && !is_calm(now - *before)) note_.on_burst(now, *slot_);
     add_gap(now - *before);
 }
@@ -52,8 +56,9 @@ SendingLog SendingDiary::tell(Instant now) {
     told_spell_ = log.spell;
     // A faster flow's own readings soon show when it sends.
     if (last_reading_ && period_ > 1s) log.since_last = now - *last_reading_;
-    if (first_serial_ > serial_block)
-        log.start = {first_serial_, now - opened_, slot_ ? note_.spell_at_start(*slot_) : 0};
+    // A flow can be admitted, and marked, before its first reading. No gap says when that one was sent.
+    if (first_serial_ > serial_block || (reported_before_reading_ && period_ > 1s))
+        log.start = {first_serial_, now - silent_until_, slot_ ? note_.spell_at_start(*slot_) : 0};
     return log;
 }
 

@@ -34,7 +34,8 @@ private:
 
     BurstNote& note_;
     Serial first_serial_;
-    Instant opened_;
+    Instant silent_until_;  ///< The first reading, or until then the opening.
+    bool reported_before_reading_ = false;
     Duration period_;
     std::optional<Instant> last_reading_;
     std::optional<std::size_t> slot_;  ///< Only a flow that can have alarms needs one.
