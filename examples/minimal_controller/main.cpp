@@ -1,4 +1,5 @@
 // Opens a valve in proportion to a pressure: minimal_controller ACCESS_FOLDER SENSOR_FLOW VALVE_FLOW
+#include <algorithm>
 #include <iostream>
 #include <punctual/client/controller_client.hpp>
 #include <punctual/client/value.hpp>
@@ -22,8 +23,11 @@ int main(int argc, char** argv) {
     plant.open(plant.flow(argv[2]));
     plant.open(valve.id);
     const net::Ticker ticker(loop, valve.period, [&] {
-        if (!relief.latest || plant.now() - relief.latest->sent_after > 1s) return;  // The watchdog takes over.
-        plant.send(valve.id, client::value_payload(2 * client::value_of(relief.latest->payload), valve.payload_bytes));
+        // Without a fresh and sound reading, the valve's watchdog takes over.
+        const std::optional<Reading>& reading = relief.latest;
+        if (!reading || plant.now() - reading->sent_after > 1s || !client::is_sound(reading->payload)) return;
+        const float opening = std::clamp(2 * client::value_of(reading->payload), 0.0F, 100.0F);
+        plant.send(valve.id, client::value_payload(opening, valve.payload_bytes));
     });
     loop.run();
 }

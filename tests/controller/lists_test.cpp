@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/bench.hpp"
+#include "punctual/values/payload_format.hpp"
 
 namespace punctual::controller_test {
 namespace {
@@ -202,6 +203,24 @@ TEST_F(CommandedValve, IsNotGivenTermsThatTheGatewaysWouldDropWithoutAWord) {
     ++changed.version;
     changed.flows[number(valve)].spec.payload_bytes = 2;
     EXPECT_THROW(primary.controller.propose(changed), std::invalid_argument);
+}
+
+TEST_F(CommandedValve, IsSentNoValueOutsideItsLimits) {
+    Directory changed = directory;
+    ++changed.version;
+    changed.ranges = {{valve, {0, 100}}};
+    primary.controller.propose(changed);
+    run_for(2s);
+    primary.results.clear();
+    const PayloadFormat unlimited(directory.flows[number(valve)].spec, {valve});
+    for (const double value : {160.0, double{NAN}, 100.0}) {
+        primary.controller.send(valve, unlimited.pack({value}), primary.controller.now());
+        run_for(250ms);
+    }
+    const auto ends_as = [](CommandOutcome outcome) { return testing::Field(&CommandResult::outcome, outcome); };
+    EXPECT_THAT(primary.results,
+                testing::ElementsAre(ends_as(CommandOutcome::not_sent), ends_as(CommandOutcome::not_sent),
+                                     ends_as(CommandOutcome::confirmed)));
 }
 
 TEST_F(CommandedValve, IsGivenNoRowThatThePlantsFilesCouldNotHave) {

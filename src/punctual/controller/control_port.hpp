@@ -39,7 +39,8 @@ struct CommandResult {
     Instant ended;
 };
 
-/// An application's callbacks, which come one at a time and only for open flows. They may call back into the port.
+/// An application's callbacks, which come one at a time. They are for open flows, and for the messages that a closed
+/// one still had under way. They may call back into the port.
 class ControlListener {
 public:
     virtual ~ControlListener() = default;

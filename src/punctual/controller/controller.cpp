@@ -5,6 +5,7 @@
 #include <stdexcept>
 
 #include "punctual/controller/controller_logic.hpp"
+#include "punctual/values/payload_format.hpp"
 
 // The driver's calls end by telling the listeners. The application's calls don't: they ask for a wake-up at once.
 namespace punctual {
@@ -140,7 +141,19 @@ CommandId Controller::send(FlowId flow, const Payload& payload, Instant issued) 
     }
     const CommandId id{++logic_->commands};
     const Label label = label_to_send(payload.label, logic_->flows.labels().of(flow), directory().instruments, flow);
-    valve.send(id, {payload, label}, std::min(issued, now()));
+    // Bytes without a label were not packed from values, as a scenario's are not.
+    const bool has_limits = label.limits && payload.label.meaning != Meaning::unstated;
+    if (has_limits && !format_of(directory(), flow).refusal({payload, label}).empty()) {
+        logic_->around.notices.emplace_back(CommandResult{id,
+                                                          flow,
+                                                          {payload, label},
+                                                          CommandOutcome::not_sent,
+                                                          "it is outside the flow's min and max, or is no sound value",
+                                                          std::min(issued, now()),
+                                                          now()});
+    } else {
+        valve.send(id, {payload, label}, std::min(issued, now()));
+    }
     logic_->flows.review(valve);
     if (valve.outran_checkpoint()) logic_->checkpoints.send();
     return id;
