@@ -182,6 +182,7 @@ class Commands(PythonTest):
         with punctual.connect(self.access) as plant:
             self.assertEqual([(row.values, row.outcome, row.issuer) for row in plant.command_history("PUMP.OUT")],
                              [({"speed": 900, "run": True}, "confirmed", "operator")])
+            self.assertEqual([row.units["speed"] for row in plant.command_history("PUMP.OUT")], ["rpm"])
             self.assertIs(list(plant.history("XV.OUT"))[-1].value, False)
             self.assertEqual([(row.serial, row.payload.hex(), row.fault) for row in plant.history("FT.PV", end=end)],
                              [(row["serial"], row["payload"], row.get("fault", ""))

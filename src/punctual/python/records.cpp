@@ -121,9 +121,11 @@ py::list to_python(const std::vector<HistoryRow>& rows, const std::string& flow,
         const py::tuple fields =
             py::make_tuple(flow_name, row.serial, time, seconds(row.uncertainty), bytes(row.payload),
                            first(format, values.numbers), by_name(format, values.numbers), values.fault);
-        made.append(row.kind == RowKind::command
-                        ? stored_command(*fields, name(static_cast<CommandOutcome>(row.code)), text(row.text))
-                        : stored_value(*fields));
+        py::dict units;
+        for (const Variable& each : format.variables()) units[py::str(each.name)] = each.units;
+        made.append(row.kind == RowKind::command ? stored_command(*fields, name(static_cast<CommandOutcome>(row.code)),
+                                                                  text(row.text), py::arg("units") = units)
+                                                 : stored_value(*fields, py::arg("units") = units));
     }
     return made;
 }

@@ -97,6 +97,8 @@ class StoredValue:
     value: float
     values: dict[str, float] = field(hash=False)
     fault: str
+    units: dict[str, str] = field(hash=False, kw_only=True, default_factory=dict)
+    """Of each of `values`, as its sender had them. They may differ from the flow's present ones."""
 
 
 @dataclass(frozen=True, slots=True)
