@@ -166,5 +166,13 @@ TEST_F(Revisions, KeepARemovedFloatsUnusualSize) {
     EXPECT_THAT(change(10, 4, {{.type = boolean}}), ElementsAre(HasSubstr("\"float\" in 4 bytes")));
 }
 
+TEST_F(Revisions, AValueKeepsItsPlaceAndSoItsRegisters) {
+    change(10, 9, {{"flow"}, {"pressure"}});
+    EXPECT_THAT(change(20, 13, {{"flow"}, {"temp"}, {"pressure"}}),
+                ElementsAre(HasSubstr("\"pressure\" in another place")));
+    EXPECT_THAT(change(20, 6, {{"Pressure"}}), ElementsAre(HasSubstr("in another place")));
+    EXPECT_THAT(change(20, 13, {{"flow"}, {"pressure"}, {"temp"}}), IsEmpty());
+}
+
 }  // namespace
 }  // namespace punctual

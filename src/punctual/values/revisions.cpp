@@ -3,12 +3,23 @@
 #include <fmt/format.h>
 
 #include "punctual/core/fillings.hpp"
+#include "punctual/core/names.hpp"
 
 namespace punctual {
 namespace {
 
 FormatRevision revision_of(const PayloadFormat& format, UtcTime since) {
     return {format.flow().id, since, format.flow().payload_bytes, format.variables()};
+}
+
+/// The name of a value that both lists have, in different places. Empty if there is none.
+std::string first_moved(const std::vector<Variable>& before, const std::vector<Variable>& after) {
+    for (auto each = after.begin(); each != after.end(); ++each) {
+        const auto old =
+            std::ranges::find(before, folded(each->name), [](const Variable& it) { return folded(it.name); });
+        if (old != before.end() && old - before.begin() != each - after.begin()) return each->name;
+    }
+    return {};
 }
 
 std::string mistake_of(const PayloadFormat& format, const std::vector<FormatRevision>& past) {
@@ -18,20 +29,27 @@ std::string mistake_of(const PayloadFormat& format, const std::vector<FormatRevi
     if (count == 0 || count > most_variables || bytes > format.flow().payload_bytes ||
         (!fail_safe.empty() && fail_safe.size() != count))
         return fmt::format("needs 1 to {} values that fit its payload, all or none with a fail-safe", most_variables);
+    const std::string moved = past.empty() ? "" : first_moved(past.back().variables, format.variables());
     const auto rival = [&](std::size_t size) {
         return std::ranges::find_if(past, [&](const FormatRevision& old) {
             return old.payload_bytes == size && !same_layout(old.variables, format.variables());
         });
     };
     const auto old = rival(format.flow().payload_bytes);
-    if (old == past.end()) return {};
+    if (old == past.end() && moved.empty()) return {};
+    if (old == past.end()) {
+        return fmt::format(
+            "would have {:?} in another place, and so in other Modbus registers: add values only at the end, or give "
+            "the flow another name",
+            moved);
+    }
     std::size_t unused = std::max<std::size_t>(bytes + 1, min_payload_bytes);
     while (rival(unused) != past.end()) ++unused;
     return fmt::format(
         "has run with the values {:?} in {} bytes, and only their size tells old messages from new ones: {}give the "
         "flow another name",
         to_text(old->variables), old->payload_bytes,
-        unused <= max_payload_bytes ? fmt::format("set its payload_bytes to {}, or ", unused) : "");
+        unused <= max_payload_bytes && moved.empty() ? fmt::format("set its payload_bytes to {}, or ", unused) : "");
 }
 
 std::vector<UnlabelledPast> unlabelled_after(const std::map<FlowId, PayloadFormat>& formats, const Directory& before) {
