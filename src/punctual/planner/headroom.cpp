@@ -9,6 +9,10 @@ namespace {
 constexpr std::size_t most_relays = 5;
 /// Two runs of one alarm differ by a few messages.
 constexpr double same_load = 0.99;
+/// A load near the limit may cost a loop only after a while, so the largest alarm is played for longer: for this time,
+/// or on a large plant for so many messages.
+constexpr Duration long_alarm = 120s;
+constexpr double long_alarms_messages = 300'000;
 
 bool is_below(double load, double other) { return load < same_load * other; }
 
@@ -213,6 +217,19 @@ Headroom find_headroom(const Plant& plant, const Trial& quiet, const Trial& give
         const std::size_t gap = std::clamp(high->sensors, from, all) - from;
         const auto between = [&](std::size_t quarters) { return from + gap * quarters / 4; };
         try_sizes("Alarms near the limit", {between(1), between(2), between(3)});
+    }
+    for (auto each = alarms.rbegin(); each != alarms.rend() && each->first > 0; ++each) {
+        Trial& trial = each->second;
+        const std::optional<AlarmSize> largest = sizing.limit(alarms).first;
+        if (!largest || largest->sensors != sizing.outcome(trial).sensors) continue;
+        Scenario longer = trial.scenario;
+        const Duration length =
+            std::min(long_alarm, from_seconds(std::ceil(long_alarms_messages / std::max(largest->load, 1.0))));
+        const Duration more = length - (longer.score_until - longer.score_from);
+        if (more <= 0s) break;
+        longer.score_until += more;
+        longer.duration += more;
+        trial = std::move(run_trials("The largest alarm, for longer", {{"alarm", plant, longer}}, options).front());
     }
 
     Headroom headroom{.relays = relay_loads(plant, sizing, given),
