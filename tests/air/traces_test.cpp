@@ -243,6 +243,14 @@ TEST_F(Traces, ANoiseTraceReplacesTheFloorOneReadingAMillisecond) {
     EXPECT_EQ(bench.tries(TryFate::too_weak), 1000);
 }
 
+TEST_F(Traces, TheMistakesOfBothAreNamedAtOnce) {
+    Plant plant = on_trace(write("quiet\n"));
+    const std::string of_links = mistakes_of(plant);
+    ASSERT_FALSE(of_links.empty());
+    plant.radio.noise_trace = plant.radio.links;
+    EXPECT_THAT(mistakes_of(plant), AllOf(HasSubstr(of_links), HasSubstr("the reading in dBm is \"quiet\"")));
+}
+
 TEST_F(Traces, ANoiseTracesMistakesAreNamed) {
     Plant plant = huddle(1);
     plant.radio.noise_trace = write("-90\n98\n-91,5\nquiet\n");

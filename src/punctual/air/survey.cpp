@@ -6,6 +6,7 @@
 #include "punctual/air/decibels.hpp"
 #include "punctual/air/links.hpp"
 #include "punctual/air/trace_file.hpp"
+#include "punctual/plant/unreadable_file.hpp"
 
 namespace punctual {
 namespace {
@@ -48,13 +49,34 @@ void survey_links(const Plant& plant, double least_dbm, const std::function<void
     }
 }
 
-void check_traces(const Plant& plant) {
+namespace {
+
+void check_links(const Plant& plant) {
     if (plant.radio.links && !has_two_way_link(plant)) {
         throw BadInput(plant.radio.links->string() +
                        ": no link between the plant's devices works both ways. A row with one channel is a test of "
                        "one direction; if the rows are a working network's reports, leave their channel empty");
     }
+}
+
+void check_noise(const Plant& plant) {
     if (plant.radio.noise_trace) read_noise_trace(*plant.radio.noise_trace);
+}
+
+}  // namespace
+
+void check_traces(const Plant& plant) {
+    std::string mistakes;
+    for (const auto check_trace : {check_links, check_noise}) {
+        try {
+            check_trace(plant);
+        } catch (const UnreadableFile&) {
+            throw;
+        } catch (const BadInput& error) {
+            mistakes += (mistakes.empty() ? "" : "\n") + std::string(error.what());
+        }
+    }
+    if (!mistakes.empty()) throw BadInput(mistakes);
 }
 
 }  // namespace punctual
