@@ -90,3 +90,8 @@ function(punctual_python_tests name)
             ENVIRONMENT "${environment}" ${ARGN})
     endforeach()
 endfunction()
+
+# For the longest tests, which would otherwise run on alone at the end.
+function(punctual_start_first)
+    set_tests_properties(${ARGN} PROPERTIES COST 1000)
+endfunction()

@@ -1,2 +1,3 @@
 punctual_tests(planner punctual_planner)
 punctual_python_tests(planner)
+punctual_start_first(planner.test_sizing)
