@@ -3,6 +3,7 @@
 
 #include "modbus_plant.hpp"
 #include "punctual/bridge/last_values.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::bridge {
 namespace {
@@ -53,6 +54,14 @@ TEST_F(Start, GivesNoAgeToAValueFromTheFuture) {
     start();
     hear_meter();
     EXPECT_THAT(sample(), FieldsAre(ElementsAre(2), Quality::stale, std::nullopt));
+}
+
+TEST_F(Start, KnownIssueAValueSeemsYoungerOnceTheGatewaysClocksAreSetBack) {
+    constexpr Duration set_back = 59s;
+    plant.store(pressure, {2}, 1min - set_back);
+    start();
+    hear_meter();
+    expect_known_issue(to_seconds(sample().age.value_or(1min)), {.right = testing::Ge(60), .at_worst = testing::Ge(1)});
 }
 
 TEST_F(Start, FindsTheLastOfManyReadingsOfASensorThatHasLongBeenSilent) {

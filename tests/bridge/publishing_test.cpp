@@ -4,6 +4,7 @@
 #include "punctual/bridge/mqtt_publisher.hpp"
 #include "punctual/bridge/register_bank.hpp"
 #include "punctual/client/value.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::bridge {
 namespace {
@@ -157,6 +158,15 @@ TEST(MqttPublisher, LeavesNoPromiseWithTheBroker) {
     publisher.renew();
     EXPECT_THAT(last.text, testing::HasSubstr("admitted"));
     EXPECT_FALSE(last.retained);
+}
+
+TEST(MqttPublisher, KnownIssueAnAdmissionIsRetainedForASecond) {
+    OneValve port;
+    MqttMessage last;
+    MqttPublisher publisher(
+        port, "p", [&](const MqttMessage& message) { last = message; }, [] { return UtcTime{}; }, [] { return ""; });
+    port.enter(FlowState::admitted);
+    expect_known_issue(last.retained ? last.life.value().count() : 0, {.right = 0, .at_worst = 1});
 }
 
 TEST(MqttPublisher, DatesAReadingByTheClockAsItIsNow) {
