@@ -8,4 +8,6 @@ Found by the tester of the check from outside, a model.
 
 **Fix.** The message names `--command`, and the unreachable code is deleted with its tests. Nothing stored had such a credential.
 
+**Cost.** None.
+
 **Test.** `Provisioning.AdvisesAReaderOfAnOptionThatExists`.

@@ -8,4 +8,6 @@ Found by the tester of access, a model.
 
 **Fix.** `run` asks the gateways that run elsewhere, `apply` compares the files' keys too, and `renew` says if they are behind. `run --without` starts up to 2 s later if one of those gateways does not answer.
 
+**Cost.** That delay.
+
 **Test.** `test_retired_keys.py: test_gateways_keep_their_keys_*`.

@@ -8,4 +8,6 @@ Found by the tester of the record, a model, on real processes.
 
 **Fix.** It waits no longer than until the watchdog is due.
 
+**Cost.** The command that it waited for is dropped if it still comes.
+
 **Test.** `Watchdog.DoesNotFireWhileACommandWaitsBehindAGap`.

@@ -8,4 +8,6 @@ Found by the tester of access, a model.
 
 **Fix.** A certificate that is issued between renewals ends with the others. So it may hold for much less than two years. Those that 0.3.0 issued keep their dates until the next renewal.
 
+**Cost.** Those shorter lives.
+
 **Test.** `Provisioning.ALaterClientsCertificateEndsWithTheOthers`.

@@ -5,3 +5,5 @@
 **Showed:** with two gateways, one an hour off, history of that time gave 0 of 30 commands and exited 0.
 
 It was a hole in [another fix](controllers-clock-dates-history.md), whose entry has the cause, the mended fix and the tests.
+
+**Cost.** Counted in that entry.

@@ -5,3 +5,5 @@
 **Showed:** a pause of 8 s ended `apply`'s wait for room.
 
 It was a hole in [another fix](removal-drops-longest-history.md), whose entry has the cause, the mended fix and the tests.
+
+**Cost.** Counted in that entry.

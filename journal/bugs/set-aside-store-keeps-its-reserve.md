@@ -5,3 +5,5 @@
 **Showed:** it held 45 MiB of a 100 MiB disk, so its successor trimmed fresh rows.
 
 It was a hole in [another fix](full-disks-delete-new-rows.md), whose entry has the cause, the mended fix and the tests.
+
+**Cost.** Counted in that entry.

@@ -8,4 +8,6 @@ Found by the tester of clients, a model.
 
 **Fix.** It throws for the file of a new transmitter, and asks for a restart. Taking the key alone would leave it with the plan and the hop key of the revoked device.
 
+**Cost.** A restart of the device's program.
+
 **Test.** `DeviceClient.RefusesTheSetupOfANewTransmitter`.

@@ -8,4 +8,6 @@ Found by the tester of clients, a model.
 
 **Fix.** While a client has no link, a failure over a certificate is its refusal, which its flows' reasons and its log give. The gateways' own states still read `lost`.
 
+**Cost.** None.
+
 **Test.** `test_retired_authority.py: test_a_connected_holder_of_a_stolen_authority_*`.

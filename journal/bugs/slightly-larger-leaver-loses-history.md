@@ -5,3 +5,5 @@
 **Showed:** with a quarter more room than the others, `apply` did not wait.
 
 It was a hole in [another fix](removal-drops-longest-history.md), whose entry has the cause, the mended fix and the tests.
+
+**Cost.** Counted in that entry.

@@ -8,4 +8,6 @@ Found by the tester of access, a model.
 
 **Fix.** The command waits for 3 s, and then until no gateway reports such a link. A link that is distrusted from its start carries nothing. Each renewal of the authority takes 3 s longer.
 
+**Cost.** Those 3 s.
+
 **Test.** `test_retired_authority.py: test_a_connected_holder_of_a_stolen_authority_*`, and `Renewal.AHandshakeThatEndsAfterARetirementCarriesNoMessage`.

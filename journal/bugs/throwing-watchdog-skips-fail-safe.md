@@ -8,4 +8,6 @@ Found by the tester of the library, a model, on real processes.
 
 **Fix.** The valve notes that the value is owed until `on_fail_safe` returns or a command comes. If that callback throws too, it is tried again after each watchdog time, so that it cannot starve the radio.
 
+**Cost.** `on_fail_safe` may be called more than once for one firing.
+
 **Test.** `FailSafe.FollowsAWatchdogThatHasThrown` and `FailSafe.ComesAgainUntilItIsTakenOrACommandComes`.

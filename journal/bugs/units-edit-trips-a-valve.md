@@ -6,4 +6,5 @@
 - **Fix.** Filling in a blank [keeps the meaning](../labelled-payloads.md#blank-units).
 - **Left open.** A respelling looks like a change of units, so the valve refuses commands until it has its file. `apply` and `apply --dry-run` name such flows, but ask for no consent.
   To close the gap, the valve would have to get its file first, and take both meanings for a while.
+- **Cost.** Devices' files hold their flows' revisions.
 - **Tests.** `EditedUnits.FillingInABlank*`. `EditedUnits.KnownIssue*` shows what is left.
