@@ -42,9 +42,20 @@ TEST_F(QuickStart, KnownIssueAGatewayThatIsBackWithin200MsMayLoseItsCell) {
     for (const FlowId valve : valves) EXPECT_GE(arrived(valve, first_stop, until), 0.5);
 }
 
-TEST_F(QuickStart, KnownIssueOneMissedCommandMayMarkAValveWithAHighQ) {
+TEST_F(QuickStart, MarksNoValveWithAHighQ) {
     play(0.995, 20ms, 8);
-    expect_known_issue(marked(), {.right = testing::Eq(0), .at_worst = testing::Le(4)});
+    EXPECT_EQ(marked(), 0);
+}
+
+TEST_F(QuickStart, MarksNoValveWithOneGatewayOfThreeOff) {
+    happens(20s, 1h, event::PowerOff{{2}});
+    play(0.99, 20ms, 15);
+    EXPECT_EQ(marked(), 0);
+}
+
+TEST_F(QuickStart, AHundredMarkNoValve) {
+    play(0.99, 20ms, 100);
+    EXPECT_EQ(marked(), 0);
 }
 
 }  // namespace

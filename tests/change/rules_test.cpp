@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "punctual/core/membership.hpp"
+#include "punctual/live/provisioning/gateway_lists.hpp"
+#include "punctual/plant/plant.hpp"
 
 namespace punctual::live {
 namespace {
@@ -31,6 +33,15 @@ TEST(Rules, ARowAsksAgainWhileItKeepsAnyTermThatWasRefused) {
     EXPECT_TRUE(asks_again({.period = 200ms, .deadline = 600ms, .q = 0.99}, refused, in_force));
     EXPECT_TRUE(asks_again({.period = 100ms, .deadline = 500ms, .q = 0.9}, refused, in_force));
     EXPECT_FALSE(asks_again({.period = 150ms, .deadline = 400ms, .q = 0.9}, refused, in_force));
+}
+
+TEST(Rules, GatewaysOfAnEarlierReleaseGetNoFoldersThatTheyCannotRead) {
+    GatewayLists lists;
+    EXPECT_NO_THROW(lists.require_this_release());
+    lists.add("GW-1", {});
+    EXPECT_THROW(lists.require_this_release(), BadInput);
+    lists.add("GW-2", {.first_channels = {11}});
+    EXPECT_NO_THROW(lists.require_this_release());
 }
 
 TEST(Rules, NewChannelsMustHaveOneOfEveryListThatADeviceMayHave) {

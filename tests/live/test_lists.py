@@ -208,6 +208,18 @@ class Lists(ServingTest):
         self.punctual("apply", self.plant, "--watch", "6")
         self.assertIn("61.5", self.listed())
 
+    def test_an_old_trial_undoes_no_later_edit(self) -> None:
+        run = self.run_plant()
+        self.kill_a_trial()
+        self.finish(run, interrupt=True)
+        (self.state / "apply.ungranted").unlink()
+        edited = (self.plant / "flows.csv").read_text().replace("61.5", "40.5")
+        self.edit(edited)
+        self.run_plant()
+        self.edit(edited.replace("PT-1,up,100,500", "PT-1,up,100,2"))
+        self.punctual("apply", self.plant, "--watch", "6", status=1)
+        self.assertIn("40.5", self.listed())
+
     def test_known_issue_a_trial_whose_machine_dies_beside_a_running_plant_leaves_the_old_row(self) -> None:
         self.run_plant()
         self.kill_a_trial()

@@ -1,4 +1,5 @@
 """What is changed with the plant stopped is in force for backups and old folders too, and what was refused is not."""
+import os
 from pathlib import Path
 
 from live_plant import DEVICES, FLOWS, eventually
@@ -54,3 +55,20 @@ class StoppedChanges(SpreadTest):
         eventually(finds_it)
         eventually(lambda: self.readings("--access", client))
         self.assertTrue(finds_it("--access", client))
+
+    def test_a_sensor_is_heard_though_apply_is_killed_between_its_file_and_the_gateways(self) -> None:
+        self.spread()
+        former = self.device_file()
+        (self.plant / "flows.csv").write_text(FLOWS.replace("PT-1,up,200,500", "PT-1,up,200,800"))
+        pipe = self.state / "clients/slow/addresses.toml"
+        pipe.parent.mkdir()
+        os.mkfifo(pipe)
+        apply = self.start("apply", self.plant)
+        with pipe.open("w"):  # `apply` reads it after it has written the devices' files.
+            pipe.unlink()
+            self.assertNotEqual(self.device_file(), former)
+            apply.kill()
+            apply.wait()
+        eventually(lambda: self.attempt("apply", self.plant, "--dry-run")[0]["differences"] == [])
+        self.copy("devices")
+        eventually(lambda: self.readings("PT-1.PV"))

@@ -24,8 +24,10 @@ namespace fs = std::filesystem;
 using live::OpenTrial;
 
 constexpr const char* stopped_text = "its watch was cut short";
+/// In the state folder while some of its files may have lists that the gateways lack.
+constexpr const char* rollout_file = "apply.rollout";
 constexpr Duration worth_saying = 3s;
-/// For a killed `apply`'s trial to be taken back.
+/// For what a killed `apply` has left to be settled.
 constexpr Duration lock_patience = 10s;
 
 /// In the state folder while a gateway is being removed, for a later run that has to judge whether it may go.
@@ -53,7 +55,7 @@ net::Descriptor lock(const live::StateFolder& state) {
     if (fs::exists(state.scenario_mark())) {
         throw BadInput("this plant plays a scenario, whose record is judged against the plant as it started");
     }
-    const net::MachineTime limit = net::machine_now() + (live::has_open_trial(state) ? lock_patience : 0s);
+    const net::MachineTime limit = net::machine_now() + (is_unsettled(state) ? lock_patience : 0s);
     for (;; std::this_thread::sleep_for(20ms)) {
         try {
             return live::lock_for_change(state);
@@ -102,6 +104,10 @@ std::string in_words(const std::optional<Position>& position) {
 
 }  // namespace
 
+bool is_unsettled(const live::StateFolder& state) {
+    return live::has_open_trial(state) || fs::exists(state.root / rollout_file);
+}
+
 Change::Change(net::Loop& loop, live::StateFolder state, net::Credential commander, Plant loaded, Options options)
     : options_(std::move(options)),
       state_(std::move(state)),
@@ -116,6 +122,7 @@ Change::Change(net::Loop& loop, live::StateFolder state, net::Credential command
     const bool recalls_leaver =
         recall(running_, gateway_names(loaded_.directory), administrator_.reports()).has_value();
     if (!dry_run || lists.empty()) require_majority(lists, trial_.directory(), recalls_leaver);
+    if (!dry_run) lists.require_this_release();
     known_ = live::learn(state_, lists);
     // Without a majority, clients may never be told of it.
     if (!recalls_leaver && lists.has_majority(lists.members(running_))) trial_.await_version(running_.version);
@@ -197,6 +204,10 @@ Outcome Change::apply(Duration watch) {
         if (old == before_.end() && flow.direction == Direction::up) added.push_back(row);
     }
 
+    needed_gateways_ = live::read_ungranted(state_).needed_gateways;
+    const std::set<std::string> wanted = gateway_names(wanted_);
+    const std::set<std::string> running = gateway_names(running_);
+    std::erase_if(needed_gateways_, [&](const auto& name) { return wanted.contains(name) || !running.contains(name); });
     note_ungranted();
     // A stolen device's removal must not wait for another row's trial.
     Outcome outcome;
@@ -225,15 +236,17 @@ Outcome Change::apply(Duration watch) {
     return outcome;
 }
 
-void Change::take_back() {
+void Change::settle() {
+    Directory lists = known_.directory;
+    live::discount_open_trial(state_, lists);
     const std::set<std::string> wanted = gateway_names(wanted_);
-    const std::set<std::string> running = gateway_names(running_);
+    const std::set<std::string> listed = gateway_names(lists);
     const auto is_proposal = [&](const Difference& each) {
-        return each.kind != Difference::Kind::changed && !wanted.contains(each.name) && !running.contains(each.name);
+        return each.kind != Difference::Kind::changed && !wanted.contains(each.name) && !listed.contains(each.name);
     };
     // The files would undo what a controller has added or removed since.
-    if (left_on_trial_.empty() || std::ranges::any_of(differences_, is_proposal)) return;
-    for (std::size_t row = 0; row < wanted_.flows.size(); ++row) held_.insert(row);
+    if (std::ranges::any_of(punctual::differences(lists, wanted_), is_proposal)) return;
+    for (const FlowEntry& flow : lists.flows) live::copy_row(loaded_.directory, lists, flow);
     Outcome outcome;
     put_in_force(outcome);
     close_trial();
@@ -284,13 +297,19 @@ void Change::try_out(std::vector<std::size_t> rows, Duration watch, Outcome& out
     // One that was marked already may have needed the new row, and has had the whole watch to show that.
     take_back_failed([&](FlowId flow) {
         const std::string state = trial_.lack(flow);
-        return state.empty() ? state : "it was tried, and is " + state;
+        if (!state.empty()) return "it was tried, and is " + state;
+        // Only its controller sees a valve's delays, and `screen` has gone by that one's word.
+        const bool is_sensor = before_.at(flow).spec.direction == Direction::up;
+        const std::string refusal = is_sensor ? trial_.status(flow).change_waiting : "";
+        return refusal.empty() ? refusal : "at its controller, " + refusal;
     });
     close_trial();
 }
 
 void Change::open_trial(const std::vector<std::size_t>& rows) const {
-    OpenTrial open{{.ranges = running_.ranges, .instruments = running_.instruments}};
+    OpenTrial open{{.ranges = running_.ranges, .instruments = running_.instruments},
+                   {.ranges = wanted_.ranges, .instruments = wanted_.instruments}};
+    for (const std::size_t row : rows) open.tried.flows.push_back(wanted_.flows[row]);
     for (const FlowId flow : ids_of(rows)) open.before.flows.push_back(before_.at(flow));
     net::write_private_file(state_.root / OpenTrial::file, host::setup_text(open));
 }
@@ -350,8 +369,14 @@ bool Change::await_mesh(const std::string& words, const std::function<bool()>& i
 
 void Change::change_gateways(Duration watch, Outcome& outcome) {
     std::set<std::string> wanted = gateway_names(wanted_);
-    if (wanted == gateway_names(known_.directory) && !known_.directory.membership.change && !running_.membership.change)
+    if (wanted == gateway_names(known_.directory) && !known_.directory.membership.change &&
+        !running_.membership.change) {
+        // An earlier run may have been cut short after its last step.
+        const NextStep next = next_step(known_.directory, wanted, administrator_.reports());
+        if (const auto* finished = std::get_if<Finished>(&next); finished != nullptr && finished->copies_made)
+            set_aside_departed(state_, known_.directory);
         return;
+    }
     net::MachineTime stepped_at = net::machine_now();
     std::set<std::string> said;
     std::string proven;
@@ -438,9 +463,15 @@ void Change::put_in_force(Outcome& outcome, const std::optional<GatewayStep>& st
     const Numbering next = renumber(plant.directory, known_);
     // The version is higher too if a change was cut short between the devices' files and the gateways.
     if (!std::exchange(files_outdated_, false) && next.directory.version == trial_.directory().version)
-        return live::save_numbering(state_, known_ = next);
-    live::save_numbering(state_, known_);
-    outcome.rollout = roll_out(administrator_, state_, std::move(plant));
+        return trial_.keep_watching_during([&] { live::save_numbering(state_, known_ = next); });
+    Directory written;
+    trial_.keep_watching_during([&] {
+        live::save_numbering(state_, known_);
+        net::write_private_file(state_.root / rollout_file, "", net::Sync::no);
+        written = write_folders(state_, std::move(plant));
+    });
+    outcome.rollout = roll_out(administrator_, written);
+    fs::remove(state_.root / rollout_file);
     known_ = next;
     in_force_ = next.directory;
     trial_.await_version(outcome.rollout->version);

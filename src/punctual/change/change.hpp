@@ -34,6 +34,9 @@ struct Options {
     std::function<void(const std::string&)> say;
 };
 
+/// Whether a change has left work for `Change::settle`.
+bool is_unsettled(const live::StateFolder& state);
+
 /// The difference between a plant's files and the plant that runs, and the way to put it in force.
 /// There is one at a time for a state folder.
 class Change {
@@ -48,9 +51,9 @@ public:
     [[nodiscard]] const std::string& changed_channels() const { return changed_channels_; }
     /// Watches the flows that ask for more for `watch` before the change and again after it.
     Outcome apply(Duration watch);
-    /// In the place of `apply`: gives the flows that an earlier one has left on trial their old rows, and changes no
-    /// other.
-    void take_back();
+    /// In the place of `apply`, after one that was killed: gives the files and the gateways the same lists, in which
+    /// the flows that were on trial have their old rows.
+    void settle();
 
 private:
     void add_moves();

@@ -8,7 +8,7 @@
 
 namespace punctual::change {
 
-Rollout roll_out(live::Administrator& administrator, const live::StateFolder& state, Plant loaded) {
+Directory write_folders(const live::StateFolder& state, Plant loaded) {
     client::Addresses addresses = client::read_addresses(state.root / client::addresses_file);
     live::follow_lists(addresses, loaded.directory, state);
     const live::GatewaySetup started = provisioned_setup(state);
@@ -17,8 +17,12 @@ Rollout roll_out(live::Administrator& administrator, const live::StateFolder& st
     loaded.radio.gateway_radios = started.radios;
 
     live::provision(state, loaded, addresses);
-    administrator.follow(loaded.directory);
-    Rollout rollout{loaded.directory.version, administrator.put_in_force(loaded.directory)};
+    return std::move(loaded.directory);
+}
+
+Rollout roll_out(live::Administrator& administrator, const Directory& lists) {
+    administrator.follow(lists);
+    Rollout rollout{lists.version, administrator.put_in_force(lists)};
     if (rollout.gateways.by_majority) return rollout;
     throw std::runtime_error(
         fmt::format("no majority of the gateways has confirmed version {}, which may be in force on some or all. Run "

@@ -10,9 +10,9 @@ struct Rollout {
     live::Confirmations gateways;
 };
 
-/// Writes every part's folder for `loaded`, which is as `load_plant` numbered it, and then offers it to each gateway.
-/// The radios stay those that the plant was started with, but for the channels of its lists. Cut short
-/// at any point, it can be run again. Throws std::runtime_error unless a majority confirms it.
-Rollout roll_out(live::Administrator& administrator, const live::StateFolder& state, Plant loaded);
+/// Writes the parts' folders, and returns the lists with the numbers that they have there.
+Directory write_folders(const live::StateFolder& state, Plant loaded);
+/// Gives those lists to the gateways. Throws std::runtime_error unless a majority confirms them.
+Rollout roll_out(live::Administrator& administrator, const Directory& lists);
 
 }  // namespace punctual::change

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <future>
 
 namespace punctual::change {
 namespace {
@@ -14,7 +15,7 @@ constexpr Duration longest_lag = 30s;
 }  // namespace
 
 Trial::Trial(net::Loop& loop, const client::Access& access)
-    : loop_(loop), plant_(loop, access, {.role = ControllerRole::observer}) {
+    : loop_(loop), plant_(loop, access, {.role = ControllerRole::observer, .mirror = true}) {
     plant_.subscribe(*this);
     plant_.connect();
     loop.on_signals({SIGINT, SIGTERM, SIGHUP}, [this] { interrupted_ = true; });
@@ -23,6 +24,7 @@ Trial::Trial(net::Loop& loop, const client::Access& access)
 void Trial::on_status(const FlowStatus& status) {
     if (status.state == FlowState::admitted) {
         admitted_.insert(status.flow);
+        once_admitted_.insert(status.flow);
     } else if (admitted_.erase(status.flow) > 0) {
         marks_.try_emplace(status.flow, status.reason);
     }
@@ -36,6 +38,12 @@ void Trial::run_until(const std::function<bool()>& done, Duration longest) {
 
 void Trial::pause() {
     loop_.run_until([] { return false; }, 50ms);
+}
+
+void Trial::keep_watching_during(const std::function<void()>& work) {
+    std::future<void> done = std::async(std::launch::async, work);
+    while (done.wait_for(0s) != std::future_status::ready) loop_.run_until([] { return false; }, 2ms);
+    done.get();
 }
 
 void Trial::await_admission(const std::vector<FlowId>& flows, Duration longest) {
@@ -60,7 +68,7 @@ void Trial::await_version(std::uint64_t version) {
 
 bool Trial::is_uncommanded(FlowId flow) const {
     const FlowStatus now = status(flow);
-    return now.state != FlowState::admitted && now.cause == Cause::other_controller;
+    return !once_admitted_.contains(flow) && now.state != FlowState::admitted && now.cause == Cause::other_controller;
 }
 
 std::string Trial::lack(FlowId flow) const {

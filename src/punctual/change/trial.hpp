@@ -7,7 +7,8 @@
 
 namespace punctual::change {
 
-/// Watches flows, as an observer, for whether they can have what a change asks. Its calls run the loop.
+/// Watches flows, as an observer, for whether they can have what a change asks. A running controller's word counts
+/// before its own. Its calls run the loop.
 class Trial final : private ControlListener {
 public:
     /// Throws std::runtime_error if no gateway answers.
@@ -36,6 +37,8 @@ public:
     void forget_marks() { marks_.clear(); }
     /// After SIGINT, SIGTERM or SIGHUP it watches no more.
     [[nodiscard]] bool interrupted() const { return interrupted_; }
+    /// Does slow work on another thread, since an observer that stalls marks every flow.
+    void keep_watching_during(const std::function<void()>& work);
     /// Runs the loop for a moment.
     void pause();
     /// Lets the directory reach a version that gateways have confirmed, so that flows are judged by it.
@@ -48,6 +51,7 @@ private:
     net::Loop& loop_;
     client::ControllerClient plant_;
     std::set<FlowId> admitted_;
+    std::set<FlowId> once_admitted_;  ///< A valve among them has a controller, which may only be away for a moment.
     std::map<FlowId, std::string> marks_;
     bool interrupted_ = false;
 };

@@ -9,7 +9,6 @@
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/live_options.hpp"
 #include "punctual/cli/shared_options.hpp"
-#include "punctual/live/provisioning/held_back.hpp"
 #include "punctual/live/provisioning/started_settings.hpp"
 
 namespace punctual::cli {
@@ -106,9 +105,9 @@ public:
                                       from_seconds(wait_s_),
                                       say};
         const change::LastWill will([&] {
-            if (dry_run_ || !live::has_open_trial(state)) return;
+            if (dry_run_ || !change::is_unsettled(state)) return;
             net::Loop loop;
-            change::Change(loop, state, access.credential, plant, options).take_back();
+            change::Change(loop, state, access.credential, plant, options).settle();
         });
         net::Loop loop;
         change::Change change(loop, state, access.credential, std::move(plant), options);

@@ -92,10 +92,12 @@ void Controller::Logic::on_link_up(LinkId link, Address gateway) {
 
 void Controller::Logic::on_link_down(Instant now, LinkId link) {
     const bool seemed_stopped = around.may_seem_stopped();
+    const GatewayLink* gone = around.gateways.find(link);
+    const bool may_have_commands = gone != nullptr && gone->parting;
     around.gateways.on_link_down(now, link);
     advance(now);
     reader_.ask_again();
-    if (around.may_seem_stopped() != seemed_stopped) flows.review_all();
+    if (may_have_commands || around.may_seem_stopped() != seemed_stopped) flows.review_all();
 }
 
 void Controller::Logic::on_message(LinkId link, ByteView bytes) {
@@ -429,6 +431,8 @@ void Controller::Logic::send_statuses() {
         const FlowStatus now = found->status();
         stated.budget_left = static_cast<std::uint16_t>(now.budget_left);
         stated.in_charge = now.in_charge;
+        if (found->awaits_change() && found->spec().direction == Direction::up)
+            stated.change_waiting = now.change_waiting;
     }
     if (!statuses.flows.empty()) around.gateways.send_dated(around.now, 2, statuses);
 }

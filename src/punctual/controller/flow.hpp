@@ -33,6 +33,8 @@ public:
     void close();
     /// A <D, q> that can't be admitted waits, and the old one stands.
     void change(const FlowSpec& wanted);
+    /// It keeps an earlier <D, q> than that of the lists.
+    [[nodiscard]] bool awaits_change() const { return wanted_.has_value(); }
     /// Why an admitted flow can't have this <D, q> now. Empty if it can.
     [[nodiscard]] std::string obstacle(const FlowSpec& wanted) const;
     /// Why the last change that this controller proposed was left out.

@@ -21,6 +21,8 @@ constexpr Duration refusal_life = 2s;
 constexpr Duration longest_hold = 1s;
 // A gateway that has just started has this long to learn of a change from its peers.
 constexpr Duration catch_up_time = 2s;
+// A gateway that is back in 200 ms keeps its cell, and is dialled within another 100.
+constexpr Duration longest_restart = 350ms;
 
 /// The time of a new answer to the beat of `answered`, but for the delay of a long wire. A stale one counts for
 /// nothing.
@@ -37,6 +39,7 @@ void GatewayLinks::set_quorum(Instant now, const Quorum& quorum) {
 
 void GatewayLinks::add(Instant now, LinkId link, Address gateway, wire::Hello hello) {
     std::erase_if(links_, [&](const GatewayLink& old) { return old.gateway == gateway; });
+    if (const auto parting = partings_.find(gateway); parting != partings_.end()) parting->second.is_back = true;
     const auto place =
         std::find_if(links_.begin(), links_.end(), [&](const GatewayLink& other) { return other.gateway > gateway; });
     const auto added = links_.insert(place, GatewayLink{.link = link,
@@ -55,9 +58,21 @@ void GatewayLinks::remove(LinkId link) {
 }
 
 void GatewayLinks::on_link_down(Instant now, LinkId link) {
-    if (const GatewayLink* gone = find(link); gone != nullptr && !gone->gave_checkpoints && !gone->trouble.empty())
-        refusals_[gone->gateway] = {gone->trouble, now};
+    const GatewayLink* gone = find(link);
+    if (gone == nullptr) return;
+    if (gone->parting) partings_[gone->gateway] = {now};
+    if (!gone->gave_checkpoints && !gone->trouble.empty()) refusals_[gone->gateway] = {gone->trouble, now};
     remove(link);
+}
+
+bool GatewayLinks::has_parted(Address gateway) const {
+    const auto found = partings_.find(gateway);
+    return found != partings_.end() && !found->second.is_back;
+}
+
+bool GatewayLinks::is_restarting(Instant now, Address gateway) const {
+    const auto found = partings_.find(gateway);
+    return found != partings_.end() && now < found->second.at + longest_restart;
 }
 
 std::string GatewayLinks::refusal(Instant now, Address gateway) const {
@@ -112,6 +127,7 @@ bool GatewayLinks::on_pulse(Instant now, GatewayLink& from, const wire::Pulse& p
     from.pulse_at = now;
     from.lag.on_pulse(now, pulse.beat);
     from.ready = pulse.ready;
+    from.parting = pulse.parting;
     from.trouble = pulse.trouble;
     if (!from.gave_lists && !from.trouble.empty() && now - from.linked_at > longest_hold)
         refusals_[from.gateway] = {from.trouble, now};

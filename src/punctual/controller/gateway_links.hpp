@@ -25,6 +25,7 @@ struct GatewayLink {
     bool ready = false;
     Instant ready_at;  ///< When it was last known to be, or when the link came up.
     WireLag lag;
+    bool parting = false;  ///< As in `wire::Pulse`.
     bool has_heard_devices = false;
     bool gave_lists = false;
     bool gave_checkpoints = false;
@@ -75,6 +76,10 @@ public:
 
     [[nodiscard]] GatewayLink* find(LinkId link);
     [[nodiscard]] const GatewayLink* find(Address gateway) const;
+    /// Whether the gateway has stopped in order, and has had no link since.
+    [[nodiscard]] bool has_parted(Address gateway) const;
+    /// Whether it stopped in order so lately that this may be a planned restart, which is still under way.
+    [[nodiscard]] bool is_restarting(Instant now, Address gateway) const;
     [[nodiscard]] const std::vector<GatewayLink>& all() const { return links_; }
     /// Up to `count` gateways that are ready and prompt, or failing those, answering. Calls take them in turn.
     std::vector<LinkId> choose(Instant now, std::size_t count);
@@ -160,6 +165,11 @@ private:
         Instant until = long_ago;
     };
 
+    struct Parting {
+        Instant at;
+        bool is_back = false;
+    };
+
     void remove(LinkId link);
     void forget_past_if_away(Instant now);
     void read_past(Instant now);
@@ -176,6 +186,7 @@ private:
     std::vector<GatewayLink> links_;                               ///< One a gateway, by address.
     std::map<Address, std::pair<std::string, Instant>> refusals_;  ///< Why, and when.
     std::map<Address, Unbroken> listening_;
+    std::map<Address, Parting> partings_;
     StoreWitness witness_;
     Buffer buffer_;
     std::size_t turn_ = 0;

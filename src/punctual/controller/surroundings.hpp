@@ -110,8 +110,9 @@ struct Surroundings {
     /// So many links have closed that the gateways may tell a successor that this controller has stopped.
     [[nodiscard]] bool may_seem_stopped() const {
         const Quorum& quorum = gateways.quorum();
-        return quorum.voters().size() > 1 &&
-               quorum.may_be_majority([this](Address gateway) { return gateways.find(gateway) == nullptr; });
+        return quorum.voters().size() > 1 && quorum.may_be_majority([this](Address gateway) {
+            return gateways.find(gateway) == nullptr && !gateways.has_parted(gateway);
+        });
     }
     /// The link to the gateway that the device was last heard through, if there is one.
     [[nodiscard]] const GatewayLink* gateway_of(Address device) const {

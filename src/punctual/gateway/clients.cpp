@@ -77,7 +77,8 @@ std::vector<LinkId> Clients::take_expired(Instant now) {
 void Clients::remove(Instant now, LinkId link) {
     if (const Client* gone = find(link); gone != nullptr && gone->hello && !gone->hello->observer) {
         std::erase(stopped_, gone->hello->controller);
-        if (gone->saving && now - gone->heard_at <= still_talking) stopped_.push_back(gone->hello->controller);
+        if (gone->saving && !is_parting_ && now - gone->heard_at <= still_talking)
+            stopped_.push_back(gone->hello->controller);
         if (stopped_.size() > most_stopped) stopped_.erase(stopped_.begin());
     }
     std::erase_if(clients_, [&](const Client& client) { return client.link == link; });

@@ -58,6 +58,9 @@ public:
 
     /// For a moment, keeps what it delivers for clients that have yet to dial again.
     void expect_back(Instant now);
+    /// As in `wire::Pulse`.
+    void begin_parting() { is_parting_ = true; }
+    [[nodiscard]] bool is_parting() const { return is_parting_; }
     /// Call it when a client has been heard.
     void catch_up(Instant now, Client& client);
 
@@ -105,6 +108,7 @@ private:
     wire::Evidence converted_;
     std::vector<wire::Evidence> missed_;
     std::vector<Serial> next_serials_;  ///< By flow number.
+    bool is_parting_ = false;
     Instant expected_until_ = Instant::min();
     Instant deliver_at_ = never;
 };

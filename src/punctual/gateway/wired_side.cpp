@@ -338,6 +338,8 @@ void WiredSide::close_disk(Instant now) {
     parts_->checkpoints.close();
     parts_->stores.close();
     parts_->log.close();
+    parts_->clients.begin_parting();
+    for (const Clients::Client& client : parts_->clients.all()) parts_->send_pulse(now, client, parts_->obstacle(now));
     parts_->advance(now);
 }
 

@@ -63,10 +63,12 @@ struct Pulse {
     std::string renewal_warning;       ///< As in `FolderSecrets`.
     std::vector<DateStep> date_steps;  ///< The last few since it started, oldest first.
     Duration largest_step{};           ///< The largest that any gateway is known to have seen.
+    /// It is stopping in order, and may be back in a moment. It adds no controller to `stopped` any more.
+    bool parting = false;
     static auto fields(auto& self) {
         return std::tie(self.beat, self.ready, self.trouble, self.disk, self.stopped, self.load, self.mark,
                         self.running_for, self.date, self.date_error, self.peers_marks, self.renewal_warning,
-                        self.date_steps, self.largest_step);
+                        self.date_steps, self.largest_step, self.parting);
     }
 };
 
@@ -170,11 +172,12 @@ struct StatedStatus {
     std::uint8_t cause = 0;
     std::optional<Address> blame;
     std::string reason;
-    std::uint16_t budget_left = 0;  ///< These two are as they stand at the sending.
+    std::uint16_t budget_left = 0;  ///< These three are as they stand at the sending.
     bool in_charge = false;
+    std::string change_waiting;  ///< Why a sensor's flow does not have the <D, q> of the lists.
     static auto fields(auto& self) {
         return std::tie(self.flow, self.serial, self.state, self.cause, self.blame, self.reason, self.budget_left,
-                        self.in_charge);
+                        self.in_charge, self.change_waiting);
     }
 };
 

@@ -30,6 +30,8 @@ constexpr int usually_in_flight = 2;
 // It also allows for the commands of this time, in which the next one has to be kept, and for this many at least.
 constexpr Duration time_to_save = 3 * beat_period;
 constexpr int least_while_cut_off = 2;
+// So often, while a command waits for a gateway that restarts.
+constexpr Duration look_for_gateway = 1ms;
 constexpr Duration rival_memory = 1s;
 // A primary that starts at about the same time as its standby goes first.
 constexpr Duration standby_courtesy = 2s;
@@ -75,7 +77,6 @@ void ValveFlow::on_gain_known() {
 }
 
 void ValveFlow::dispatch(Sent command, bool in_charge) {
-    const Instant now = around().now;
     const Instant issued = command.issued;
     if (!in_charge || sent_.size() == max_unsettled) {
         if (command.promised) {
@@ -93,23 +94,46 @@ void ValveFlow::dispatch(Sent command, bool in_charge) {
     if (admission().admitted()) silence().add(issued, Fate::missing);
     reached_ = charge_.next_serial();
     accounts_.age();
-    Sent& sent = sent_.emplace_back(command);
+    Lookout lookout(around().now);
+    hand_over_again(lookout);
     ++around().commands_in_flight;
+    hand_over(sent_.emplace_back(command));
+}
 
+void ValveFlow::hand_over_again(Lookout& lookout) {
+    for (Sent& sent : sent_) {
+        if (sent.outcome) continue;
+        // The valve takes a serial only once.
+        const bool may_be_lost = sent.way && around().gateways.is_restarting(around().now, sent.way->first) &&
+                                 around().gateways.find(sent.way->second) == nullptr;
+        if ((!sent.way || may_be_lost) && !hand_over(sent)) lookout.passed(around().now + look_for_gateway);
+    }
+}
+
+bool ValveFlow::hand_over(Sent& sent) {
+    const Instant now = around().now;
+    const Instant issued = sent.issued;
+    const auto give_up = [&](DropReason reason, std::string_view why) {
+        if (sent.way) return;
+        around().drops.on_drop(spec().id, reason);
+        end(sent, CommandOutcome::not_sent, why);
+    };
     // A valve works out from the time left whether a command is older than its own start, so the part of a long
     // deadline that the air can't express is taken off the end.
     const Duration life = std::min(spec().deadline, longest_life);
     const Instant expires = issued + life - drift_over(life);
     const auto route = review_route();
-    if (!route) {
-        around().drops.on_drop(spec().id, around().gateways.serve(now) ? DropReason::no_route : DropReason::no_gateway);
-        end(sent, CommandOutcome::not_sent, "no answering gateway has a way to the valve");
+    const auto restarts = [&](Address gateway) { return around().gateways.is_restarting(now, gateway); };
+    if (!charge_.held()) {
+        give_up(DropReason::fenced, "this controller is not in charge of the valve");
+    } else if (!route) {
+        if (now < expires && routes_.any_from(now, restarts)) return false;
+        give_up(around().gateways.serve(now) ? DropReason::no_route : DropReason::no_gateway,
+                "no answering gateway has a way to the valve");
     } else if (may_be_fenced()) {
-        around().drops.on_drop(spec().id, DropReason::no_gateway);
-        end(sent, CommandOutcome::not_sent, "another controller may have taken over while its gateway was not heard");
+        give_up(DropReason::no_gateway, "another controller may have taken over while its gateway was not heard");
     } else if (expires <= now) {
-        around().drops.on_drop(spec().id, DropReason::late_at_handover);
-        end(sent, CommandOutcome::not_sent, "its deadline had passed");
+        give_up(DropReason::late_at_handover, "its deadline had passed");
     } else {
         // A valve on trial needs the service that it would get if admitted, or it could never prove itself under load.
         const bool served = admission().admitted() || on_trial();
@@ -124,7 +148,9 @@ void ValveFlow::dispatch(Sent command, bool in_charge) {
                                                                    sent.payload,
                                                                    route->gateway->clock.earliest_there(expires),
                                                                    {served, in_doubt(sent), urgent, answers, cut_off}});
+        sent.way = {route->gateway->gateway, route->gateway->link};
     }
+    return true;
 }
 
 bool ValveFlow::in_doubt(const Sent& next) const {
@@ -267,6 +293,7 @@ std::optional<std::string> ValveFlow::rivals_obstacle(const FlowSpec& wanted) co
 }
 
 void ValveFlow::settle(Lookout& lookout) {
+    hand_over_again(lookout);
     for (; !sent_.empty(); sent_.pop_front()) {
         Sent& first = sent_.front();
         if (!first.outcome) {

@@ -47,7 +47,8 @@ private:
         Instant issued;
         bool promised = false;
         std::optional<CommandOutcome> outcome;
-        Duration delay{};  ///< An estimate: a receipt's age is rounded at every hop.
+        Duration delay{};                               ///< An estimate: a receipt's age is rounded at every hop.
+        std::optional<std::pair<Address, LinkId>> way;  ///< The gateway that it was last given to, and by which link.
     };
 
     void settle(Lookout& lookout) override;
@@ -92,6 +93,10 @@ private:
     /// Sends the commands that have waited for a bid, or turns them down if it has failed.
     void end_wait_for_bid(Lookout& lookout);
     void dispatch(Sent command, bool in_charge);
+    /// Gives the command to a gateway, or ends it as not sent. Returns false if it waits for one that restarts.
+    bool hand_over(Sent& sent);
+    /// The same for those that wait, and for those that a restarting gateway may have taken with it.
+    void hand_over_again(Lookout& lookout);
     /// A command has ended, and was a promised miss or not.
     void add_to_window(bool missed);
     /// Another controller has passed this one's own account on.

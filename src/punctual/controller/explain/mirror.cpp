@@ -177,6 +177,7 @@ FlowStatus Mirror::shown(FlowStatus own) const {
         own.reason = taken->stated.reason;
         // A valve's comes more often, with its claims.
         if (!taken->stated.in_charge) own.budget_left = taken->stated.budget_left;
+        if (!taken->stated.change_waiting.empty()) own.change_waiting = taken->stated.change_waiting;
         own.since = taken->since;
     } else if (listening_ || marked_for_deafness) {
         own.state = FlowState::pending;

@@ -81,19 +81,28 @@ void note_ungranted(const StateFolder& state, const Ungranted& ungranted) {
     }
 }
 
-bool has_open_trial(const StateFolder& state) { return exists(state.root / OpenTrial::file); }
+bool has_open_trial(const StateFolder& state) {
+    const Path file = state.root / OpenTrial::file;
+    return exists(file) && net::read_file(file).starts_with(OpenTrial::heading);
+}
 
 std::map<FlowId, FlowSpec> discount_open_trial(const StateFolder& state, Directory& in_force) {
-    std::map<FlowId, FlowSpec> tried;
-    if (!has_open_trial(state)) return tried;
-    const Directory before = host::read_setup<OpenTrial>(state.root / OpenTrial::file).before;
-    for (const FlowEntry& old : before.flows) {
-        const auto now = std::ranges::find(in_force.flows, old.name, &FlowEntry::name);
-        if (now == in_force.flows.end() || now->spec.id != old.spec.id || !is_harder(old.spec, now->spec)) continue;
-        tried[old.spec.id] = now->spec;
-        put_back(in_force, static_cast<std::size_t>(now - in_force.flows.begin()), before, old);
+    std::map<FlowId, FlowSpec> on_trial;
+    if (!has_open_trial(state)) return on_trial;
+    const auto [before, tried] = host::read_setup<OpenTrial>(state.root / OpenTrial::file);
+    auto tried_ranges = ranges_by_flow(tried);
+    auto ranges = ranges_by_flow(in_force);
+    for (std::size_t i = 0; i < before.flows.size(); ++i) {
+        const FlowId id = before.flows[i].spec.id;
+        const auto now = std::ranges::find(in_force.flows, tried.flows.at(i));
+        // The old row would undo whatever has been edited since, such as a valve's limits.
+        if (now == in_force.flows.end() || ranges[id] != tried_ranges[id] ||
+            in_force.instruments.of(id) != tried.instruments.of(id))
+            continue;
+        on_trial[id] = now->spec;
+        put_back(in_force, static_cast<std::size_t>(now - in_force.flows.begin()), before, before.flows[i]);
     }
-    return tried;
+    return on_trial;
 }
 
 std::vector<std::string> hold_back(const StateFolder& state, const Running& running, Plant& loaded,

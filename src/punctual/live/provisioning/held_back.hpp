@@ -27,11 +27,13 @@ void note_ungranted(const StateFolder& state, const Ungranted& ungranted);
 /// In the state folder from before a trial begins until the gateways have its result.
 struct OpenTrial {
     static constexpr std::string_view file = "apply.trial";
-    static constexpr std::string_view heading = "punctual trial 1\n";
+    static constexpr std::string_view heading = "punctual trial 2\n";
     Directory before;  ///< Of the flows, only those on trial.
-    static auto fields(auto& self) { return std::tie(self.before); }
+    Directory tried;   ///< Likewise.
+    static auto fields(auto& self) { return std::tie(self.before, self.tried); }
 };
 
+/// A note of 0.3.0 does not count, since it does not say what was tried.
 bool has_open_trial(const StateFolder& state);
 /// Puts back the rows that an `apply` has left on trial, since they were never granted. Returns them as they were
 /// tried.
