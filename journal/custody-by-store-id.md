@@ -31,6 +31,8 @@ A newcomer is not whole yet but has lost nothing, so it does not count towards a
 
 ## Limits
 Two renames of three gateways, with no run in between, spend the budgets though the third may have had every checkpoint. Only the disks that left could show that.
+Take two runs in which the third gateway stops in the same state. In one, the other two stop with it. In the other they start again, are a majority, and confirm checkpoints that spend every budget.
+After the renames the plant has the same disks in both, so a design that leaves budget in the first overdraws a window in the second. `provision` refuses the second rename until the first one's folder has been moved away.
 
 A majority of new machines with founders' folders, with no witness left, is byte for byte a new plant. So is [a rollback with no witness](bugs/restored-gateway-vouches-for-budgets.md).
 
