@@ -72,24 +72,37 @@ TEST_F(ChangingChannels, SomeAreAdded) { expect_a_change_that_nobody_notices(Har
 
 TEST_F(ChangingChannels, AllButOneAreReplaced) { expect_a_change_that_nobody_notices(others); }
 
-TEST_F(ChangingChannels, KnownIssueFlowsAreMarkedIfMostAreNewAndChannelsDifferMuch) {
-    radio().channel_spread_db = 12;
-    set_out(done + 20s, others);
-    end();
-    const auto is_marked = [&](FlowId flow) { return held(flow, start - 5s, start) && !held(flow, start, done + 15s); };
-    // With no change of channels, two are marked.
-    expect_known_issue(std::ranges::count_if(flows, is_marked), {.right = testing::Le(2), .at_worst = testing::Le(18)});
+class UnlikeChannels : public ChangingChannels {
+public:
+    std::ptrdiff_t marked_by_a_change(std::uint64_t seed) {
+        trial.scenario.seed = seed;
+        radio().channel_spread_db = 12;
+        set_out(done + 20s, others);
+        end();
+        return std::ranges::count_if(
+            flows, [&](FlowId flow) { return held(flow, start - 5s, start) && !held(flow, start, done + 15s); });
+    }
+    void TestBody() override {}
+};
+
+// About every other seed shows it.
+TEST(ChangingUnlikeChannels, KnownIssueFlowsAreMarkedIfMostAreNewAndChannelsDifferMuch) {
+    constexpr std::ptrdiff_t marked_with_no_change = 2;
+    std::ptrdiff_t runs = 0;
+    std::ptrdiff_t marked = 0;
+    while (runs < 12 && (runs < 3 || marked <= runs * marked_with_no_change))
+        marked += UnlikeChannels().marked_by_a_change(++runs);
+    expect_known_issue(marked,
+                       {.right = testing::Le(runs * marked_with_no_change), .at_worst = testing::Le(runs * 18)});
 }
 
-TEST_F(ChangingChannels, KnownIssueASecondChangeFollowsTheFirstButMarksFlows) {
+TEST_F(ChangingChannels, ASecondChangeFollowsTheFirst) {
     set_out(done + 40s, others);
     run_until(start + 5s);
     change_to({15, 18, 26});
     end();
     EXPECT_THAT(used_after(done + 20s), testing::ElementsAre(15, 18, 26));
-    for (const FlowId flow : flows) EXPECT_TRUE(held(flow, start, done));
-    const auto is_marked = [&](FlowId flow) { return !held(flow, start, done + 35s); };
-    expect_known_issue(std::ranges::count_if(flows, is_marked), {.right = testing::Eq(0), .at_worst = testing::Le(3)});
+    for (const FlowId flow : flows) EXPECT_TRUE(held(flow, start, done + 35s));
 }
 
 TEST_F(ChangingChannels, DevicesAndAGatewayThatWereOffFindThePlant) {

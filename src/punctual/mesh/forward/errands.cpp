@@ -29,9 +29,9 @@ bool seems_to_lead_up(Instant now, const LinkState& link) {
 
 /// When a device whose parent has failed tries its other ways up. An idle one would otherwise trust them for good, and
 /// neither it nor its children would look for a real way.
-Instant other_ways_due(Instant now, std::span<const LinkState> links) {
-    if (links.empty() || links.front().goes_down() || seems_to_lead_up(now, links.front())) return never;
-    Instant quiet_since = links.front().is_broken() ? links.front().failing_since() : Instant::min();
+Instant other_ways_due(Instant now, std::span<const LinkState> links, Instant parent_failed_at) {
+    if (parent_failed_at == never) return never;
+    Instant quiet_since = links.front().is_broken() ? links.front().failing_since() : parent_failed_at;
     for (const LinkState& link : links) {
         if (seems_to_lead_up(now, link)) quiet_since = std::max(quiet_since, link.succeeded_at());
     }
@@ -141,7 +141,9 @@ void Errands::offer(Instant now, LinkState& link, const Load& load) {
 void Errands::choose(Instant now, std::span<LinkState> links, const ParcelQueue& waiting) {
     std::ranges::fill(chosen_, std::nullopt);
     choose_at_ = never;
-    const Instant others_due = other_ways_due(now, links);
+    const bool has_failed = !links.empty() && !links.front().goes_down() && !seems_to_lead_up(now, links.front());
+    parent_failed_at_ = has_failed ? std::min(parent_failed_at_, now) : never;
+    const Instant others_due = other_ways_due(now, links, parent_failed_at_);
     for (LinkState& link : links) {
         const Instant due =
             std::min(due_at(now, link), seems_to_lead_up(now, link) ? std::max(others_due, link.may_ask_at) : never);

@@ -80,6 +80,7 @@ private:
     WindowBackoff backoff_;
     std::optional<Probe> probe_;
     Instant choose_at_ = never;
+    Instant parent_failed_at_ = never;  ///< Since when the parent has been broken or closed.
     Instant probe_at_ = never;
 };
 
