@@ -51,18 +51,21 @@ void Crystals::on_beacon(Address sender, Instant first_bit, const CrystalReading
     known->passed_over = 0;
 }
 
-void Crystals::correct_rate(Address sender, const CrystalReading& reading, ClockEstimate& clock) {
+void Crystals::correct_rate(Address sender, const CrystalReading& reading, bool is_upstream, ClockEstimate& clock) {
     const auto known = std::ranges::find(followed_, sender, &Followed::neighbour);
     if (known == followed_.end()) return;
     const ClockEstimate& crystal = known->servo.estimate();
     const double doubt = std::max(crystal.rate_doubt, std::ldexp(least_doubt, reading.doubt));
     // A gateway that has just restarted may be 20 ppm off, which parts its neighbours from theirs within 5 s.
     const bool is_usual = sender == rate_from_ && doubt <= 2 * clock.rate_doubt;
-    const bool is_due = is_usual || clock.mapping.local >= rate_taken_at_ + rate_life;
-    if (doubt >= most_drift(clock_ppm_) || (doubt > clock.rate_doubt && !is_due)) return;
+    // Network time changes its rate when a gateway becomes its source before it has measured the last one's.
+    const double rate = (1 + (reading.rate - even_rate) * rate_step) * crystal.mapping.rate;
+    const bool contradicts = std::abs(rate - clock.mapping.rate) > doubt + clock.rate_doubt;
+    const bool is_better = contradicts ? is_upstream : is_usual || doubt <= clock.rate_doubt;
+    if (doubt >= most_drift(clock_ppm_) || (!is_better && clock.mapping.local < rate_taken_at_ + rate_life)) return;
     rate_from_ = sender;
     rate_taken_at_ = clock.mapping.local;
-    clock.mapping.rate = (1 + (reading.rate - even_rate) * rate_step) * crystal.mapping.rate;
+    clock.mapping.rate = rate;
     clock.rate_doubt = doubt;
 }
 

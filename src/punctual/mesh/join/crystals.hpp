@@ -31,8 +31,9 @@ public:
 
     /// For a beacon that is of the present. Few neighbours are followed, and the parent is always one.
     void on_beacon(Address sender, Instant first_bit, const CrystalReading& reading, bool is_parent);
-    /// Gives `clock` the rate that this neighbour's reading implies, unless it has a surer one from another.
-    void correct_rate(Address sender, const CrystalReading& reading, ClockEstimate& clock);
+    /// Gives `clock` the rate that this neighbour's reading implies, unless it has a surer one from another. If the
+    /// two contradict each other, the neighbour's counts only if it is nearer to a gateway.
+    void correct_rate(Address sender, const CrystalReading& reading, bool is_upstream, ClockEstimate& clock);
 
 private:
     struct Followed {

@@ -49,11 +49,11 @@ bool TimeKeeper::on_beacon(Instant now, const HeardBeacon& heard) {
     if (probe_ && probe_->neighbour == heard.sender()) probe_.reset();
     crystals_.on_beacon(heard.sender(), heard.reception.started_at, beacon.crystal, is_parent);
     if (beacon.stamp < synced.stamp && !heard.is_answer) return heard.is_on_time;
-    take_sample(now, heard);
+    take_sample(now, heard, is_upstream);
     return true;
 }
 
-void TimeKeeper::take_sample(Instant now, const HeardBeacon& heard) {
+void TimeKeeper::take_sample(Instant now, const HeardBeacon& heard, bool is_upstream) {
     JoinState::Synced& synced = *state_.synced;
     const Beacon& beacon = heard.beacon;
     synced.clock.mapping = {heard.reception.started_at, beacon.sent_at, synced.clock.mapping.rate};
@@ -70,7 +70,7 @@ void TimeKeeper::take_sample(Instant now, const HeardBeacon& heard) {
         beacons_.restart();
         state_.wakeup = now;
     }
-    crystals_.correct_rate(heard.sender(), beacon.crystal, synced.clock);
+    crystals_.correct_rate(heard.sender(), beacon.crystal, is_upstream, synced.clock);
     if (now < sample_overdue_at()) overdue_probes_.reset();
     state_.publish_time(now);
 }

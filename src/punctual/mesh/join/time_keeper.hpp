@@ -53,7 +53,7 @@ private:
         int calls = 0;
     };
 
-    void take_sample(Instant now, const HeardBeacon& heard);
+    void take_sample(Instant now, const HeardBeacon& heard, bool is_upstream);
     void start_probe(Instant now, Address neighbour);
     [[nodiscard]] Instant sample_overdue_at() const;
     /// Whom to call for a sample. Those that are easiest to reach have the first turns.
