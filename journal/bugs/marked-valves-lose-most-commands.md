@@ -6,6 +6,6 @@
 
 **Fix.** The controller says whether one of the valve's last seven commands, or of its last 1.3 s, has a receipt (`Handling::answers`). One receipt therefore ends the rationing. The gateway can't tell by itself, since receipts may go to another. The tester's script now loses 2 of 1,200, and none is shed.
 
-**Cost.** A byte on the wire for each command. A marked valve on a lossy path gets all its commands too, in spare room. One that needs over 0.6% of a radio is still held to the trickle on an idle mesh: a gateway does not know what its commands would cost the relays.
+**Cost.** A byte on the wire for each command. A marked valve on a lossy path gets all its commands too, in spare room. One that needs over 0.6% of a radio was still [held to the trickle on an idle mesh](ration-thins-fast-marked-valves.md).
 
 **Test.** `ShedFlows.ValvesWithSpentBudgetsGetAllTheirCommandsOnAnIdleMesh`. Without the fix, 31% arrive.

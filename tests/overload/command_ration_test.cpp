@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "support/known_issue.hpp"
-
 namespace punctual::mesh {
 namespace {
 
@@ -48,9 +46,21 @@ TEST(CommandRation, PassesAllToValvesThatLackOnlySomeReceipts) {
     EXPECT_THAT(shares({.period = 100ms}, {.kind = Kind::spare_command, .whole_serial = true}), Each(1));
 }
 
-TEST(CommandRation, KnownIssueThinsFastMarkedValvesAlthoughNothingElseIsSent) {
-    const double share = shares({.period = 50ms}, {.kind = Kind::spare_command}).front();
-    expect_known_issue(share, {.right = 1.0, .at_worst = Gt(0.15)});
+TEST(CommandRation, PassesAllToFastMarkedValvesIfNothingElseIsSent) {
+    EXPECT_THAT(shares({.period = 50ms}, {.kind = Kind::spare_command}), Each(1));
+}
+
+TEST(CommandRation, ThinsAFastMarkedValveBesideManyPromisedCommands) {
+    CommandRation ration;
+    const FlowSpec marked{.id = FlowId{1}, .period = 50ms};
+    int passed = 0;
+    for (Instant now{}; now < Instant{20s}; now += heavy.period) {
+        Message promised{.kind = Kind::command};
+        EXPECT_TRUE(ration.admits(now, heavy, promised));
+        Message spare{.kind = Kind::spare_command};
+        if (now.time_since_epoch() % marked.period == 0s && ration.admits(now, marked, spare)) ++passed;
+    }
+    EXPECT_LT(passed, 20s / marked.period * 3 / 4);
 }
 
 TEST(CommandRation, LetsValvesThatDoNotAnswerShareTheTrickle) {

@@ -10,30 +10,42 @@ namespace {
 /// Of a radio's time: a dozen short commands a second. A valve that asks for less goes on working while it is degraded,
 /// unless it has stopped answering. The others share this much between them.
 constexpr double trickle = 0.006;
+/// Of a radio's time. While all its commands take less, a gateway thins none for a valve that answers.
+constexpr double quiet_share = 0.05;
 constexpr Duration saved_trickle = 500ms;
 constexpr Duration review_gap = 100ms;
 
 }  // namespace
 
 bool CommandRation::admits(Instant now, const FlowSpec& valve, Message& command) {
+    review(now);
+    const Duration air = air_of(valve.payload_bytes);
     if (!command.on_trial && !command.is_spare()) {
         command.tenure = tenure_of(valve);
+        all_.on_offered(rank_of(command), air.count());
         return true;
     }
-    const bool heavy = air_of(valve.payload_bytes) > scaled(valve.period, most_for_a_trial_in_rank);
+    const bool heavy = air > scaled(valve.period, most_for_a_trial_in_rank);
     command.tenure = heavy ? Tenure::heavy_newcomer : Tenure::newcomer;
+    const FlowRank rank = rank_of(command);
+    if (!command.unanswered) all_.on_offered(rank, air.count());
+    if (command.is_spare() && !command.unanswered && !heavy && !all_.is_in_excess(rank)) return true;
     const bool may_be_admitted = !command.is_spare() && miss_budget(valve.q) > 0;
     // A missing receipt does not show that the valve has stopped answering: the ration may have shed that command.
-    return (may_be_admitted && has_turn_on_trial(now, valve, rank_of(command))) ||
+    return (may_be_admitted && has_turn_on_trial(valve, rank)) ||
            trickles(now, valve, !command.unanswered || may_be_admitted);
 }
 
-bool CommandRation::has_turn_on_trial(Instant now, const FlowSpec& valve, FlowRank rank) {
+void CommandRation::review(Instant now) {
     reviewed_at_ = std::min(reviewed_at_, now);
-    if (now >= reviewed_at_ + review_gap) {
-        const auto capacity = static_cast<double>(scaled(1s, most_for_a_trial).count());
-        trials_.review(now - std::exchange(reviewed_at_, now), capacity, last_rank);
-    }
+    if (now < reviewed_at_ + review_gap) return;
+    const Duration elapsed = now - std::exchange(reviewed_at_, now);
+    const auto capacity = [](double share) { return static_cast<double>(scaled(1s, share).count()); };
+    trials_.review(elapsed, capacity(most_for_a_trial), last_rank);
+    all_.review(elapsed, capacity(quiet_share), last_rank);
+}
+
+bool CommandRation::has_turn_on_trial(const FlowSpec& valve, FlowRank rank) {
     // A valve that needs more than the whole share is tried too, but with no other like it.
     const Duration air = std::min(air_of(valve.payload_bytes), scaled(valve.period, most_for_a_trial * 3 / 4));
     trials_.on_offered(rank, air.count());
