@@ -490,6 +490,8 @@ Instant DataPlane::cut_off_since() const { return logic_->sender.ways_up().cut_o
 
 BrokenLinks DataPlane::broken_links() const { return logic_->sender.broken_links(); }
 
+CleanRun DataPlane::clean_run() const { return logic_->watch.clean_run(); }
+
 Instant DataPlane::next_gap(std::size_t radio, Instant from, Duration length) const {
     return logic_->next_gap(radio, from, length);
 }

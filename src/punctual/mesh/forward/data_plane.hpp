@@ -72,6 +72,7 @@ public:
     [[nodiscard]] const NodePlan* active() const override;
     [[nodiscard]] Instant cut_off_since() const override;
     [[nodiscard]] BrokenLinks broken_links() const override;
+    [[nodiscard]] CleanRun clean_run() const override;
     [[nodiscard]] Instant next_gap(std::size_t radio, Instant from, Duration length) const override;
     bool carry(Instant now, const Parcel& parcel) override;
     [[nodiscard]] ClockStatement state_clock(ByteView beacon, Instant first_bit) const override;

@@ -6,6 +6,7 @@
 #include "punctual/mesh/join/clock_calls.hpp"
 #include "punctual/mesh/join/crowd_count.hpp"
 #include "punctual/mesh/join/epoch_search.hpp"
+#include "punctual/mesh/join/hearing_check.hpp"
 #include "punctual/mesh/join/link_prober.hpp"
 #include "punctual/mesh/join/noise_meter.hpp"
 #include "punctual/mesh/join/notice_repeater.hpp"
@@ -64,6 +65,7 @@ public:
         const Frame& frame = reception.frame;
         const std::optional<JoinFrame> contents =
             is_on_air() && frame.source != state.self ? state.codec.open(frame) : std::nullopt;
+        if (!contents && state.synced && state.is_surveying(now)) hearing.on_damaged_frame();
         if (!contents) return;
         std::visit(Overloaded{[&](const Beacon& beacon) { on_beacon(now, radio, reception, beacon); },
                               [&](const Call& call) {
@@ -127,6 +129,9 @@ public:
         Instant due = state.is_gateway ? wire_time.run(now) : search_.run(now);
         if (!state.is_gateway) due = std::min(due, keeper_.run(now));
         follow_epoch(now);
+        // Where beacons share slots, the survey has put such losses down to the crowd.
+        if (state.synced && !came_late && !state.is_surveying(now) && state.synced->timetable.has_slot_for_each())
+            hearing.review(now, state.runner.clean_run(), [&] { return state.tables.front().clear_share(); });
         due = std::min(due, prober_.run(now));
         due = std::min(due, clock_calls_.run(now));
         due = std::min(due, run_late_survey(now));
@@ -150,6 +155,7 @@ public:
         if (std::exchange(epoch_, epoch) == epoch) return;
         parcels.end_epoch();
         counted_round_.reset();
+        hearing = {};
         came_late = epoch && has_missed_survey(now);
         late_survey_end = never;
         if (!state.is_gateway || !epoch) return;
@@ -161,6 +167,7 @@ public:
 
     JoinState state;
     NoiseMeter noise;
+    HearingCheck hearing;
     CellWatch cell;
     ParcelRelay parcels;
     WireTime wire_time;
@@ -367,6 +374,7 @@ void Joining::search(Instant now) { logic_->search(now); }
 Duration Joining::search_gap(Instant now) const { return logic_->search_gap(now); }
 double Joining::caution() const { return logic_->state.caution(); }
 Instant Joining::noise_changed_at() const { return logic_->noise.changed_at(); }
+Instant Joining::hearing_mended_at() const { return logic_->hearing.mended_at(); }
 const LinkLosses& Joining::losses() const { return logic_->state.lost.losses(); }
 Instant Joining::losses_changed_at() const { return logic_->state.lost.changed_at(); }
 

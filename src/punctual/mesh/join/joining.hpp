@@ -87,6 +87,8 @@ public:
     [[nodiscard]] double caution() const;
     /// When the noise in the survey last changed.
     [[nodiscard]] Instant noise_changed_at() const;
+    /// As `HearingCheck::mended_at`.
+    [[nodiscard]] Instant hearing_mended_at() const;
     [[nodiscard]] const LinkLosses& losses() const;
     /// When a link was last lost, or found mended.
     [[nodiscard]] Instant losses_changed_at() const;

@@ -184,7 +184,6 @@ float NeighbourTable::tries_on(const Neighbour& neighbour, Channel channel) cons
     return tries_at(neighbour.cautious_dbm() + (samples.sum_dbm - heard * neighbour.mean_dbm) / (heard + 1));
 }
 
-/// The median share that arrived on the links that are too strong to fade away.
 float NeighbourTable::clear_share() const {
     std::vector<float> shares;
     for (std::size_t place = 0; place < neighbours_.size(); ++place) {

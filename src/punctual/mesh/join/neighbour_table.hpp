@@ -69,6 +69,8 @@ public:
     [[nodiscard]] float tries_on(const Neighbour& neighbour, Channel channel) const;
     /// The links of this epoch, with the most useful first. `collides` says whether beacons may have shared slots.
     [[nodiscard]] std::vector<HeardLink> links(const ByChannel<float>& noise_dbm, bool collides, Duration span) const;
+    /// The median share that arrived on the links that are too strong to fade away.
+    [[nodiscard]] float clear_share() const;
     /// Where the `most` useful neighbours have fewer than `wanted` samples.
     [[nodiscard]] std::vector<std::pair<const Neighbour*, Channel>> unsampled(std::size_t most,
                                                                               std::size_t wanted) const;
@@ -80,7 +82,6 @@ private:
     [[nodiscard]] float worth(const Neighbour& neighbour) const;
     [[nodiscard]] float tries_at(float dbm) const;
     [[nodiscard]] float signal_in(float rssi_dbm) const;
-    [[nodiscard]] float clear_share() const;
     /// Null if it is worth less than all that the table has.
     Neighbour* admit(const Neighbour& newcomer);
     void find_best();

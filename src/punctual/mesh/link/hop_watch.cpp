@@ -56,6 +56,7 @@ void HopWatch::on_try(Instant now, Hop hop, Outcome outcome) {
 }
 
 void HopWatch::on_probe(Instant now, Hop hop, Outcome outcome) {
+    clean_run_.tries = outcome == Outcome::arrived ? clean_run_.tries + 1 : 0;
     busy_share_ += busy_gain * ((outcome == Outcome::channel_busy ? 1 : 0) - busy_share_);
     if (!hop) return up_.add(now, odds_of(outcome));
     const auto down = down_.find(*hop);
@@ -65,6 +66,7 @@ void HopWatch::on_probe(Instant now, Hop hop, Outcome outcome) {
 }
 
 void HopWatch::on_tag(Instant now, bool passed) {
+    clean_run_.frames = passed ? clean_run_.frames + 1 : 0;
     damage_.add(now, passed ? intact_odds : damaged_odds);
     if (!passed) damage_.raise();
 }

@@ -5,6 +5,7 @@
 
 #include "punctual/mesh/frame/message.hpp"
 #include "punctual/mesh/link/suspicion.hpp"
+#include "punctual/mesh/plan/plan_runner.hpp"
 
 namespace punctual::mesh {
 
@@ -59,6 +60,7 @@ public:
     Hop take_probe(Instant now);
     /// A failed appointment is tried again in the next cycle, and a probe would test another channel.
     void set_appointed(bool appointed) { appointed_ = appointed; }
+    [[nodiscard]] CleanRun clean_run() const { return clean_run_; }
 
 private:
     struct WayDown {
@@ -73,6 +75,7 @@ private:
     [[nodiscard]] std::pair<Instant, Hop> next_probe(Instant now) const;
 
     Address self_;
+    CleanRun clean_run_;
     Suspicion damage_;
     Suspicion up_;
     std::map<FlowId, WayDown> down_;  ///< Only those that are not clear.

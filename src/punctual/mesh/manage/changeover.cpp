@@ -104,7 +104,7 @@ void plan_notice(const PlantView& view, const Change& change, std::vector<Part>&
     }
 }
 
-Changeover::Progress Changeover::progress_of(const Change& change) const {
+Changeover::Progress Changeover::progress_of(Instant now, const Change& change) const {
     // A report that crosses a notice voids a confirmation, but only a restart makes a device forget its last plan.
     const auto has_run = [&](Address node) {
         const auto holding = view_.holdings.find(node);
@@ -123,6 +123,8 @@ Changeover::Progress Changeover::progress_of(const Change& change) const {
         };
         for (const Address device : region.members.devices) {
             const std::vector<Address> way = ancestors(device, parent_of);
+            // The plan in force does not serve it either, and this one may be the repair of its death.
+            if (way.empty() && change.kind == Change::Kind::next && view_.silences.contains(now, device)) continue;
             ++progress.devices;
             if (way.empty()) continue;
             ++progress.holders;
@@ -177,9 +179,10 @@ Duration Changeover::settling_time(const Change& change, const Progress& progres
 bool Changeover::is_overtaken(const Change& change, std::size_t devices) const {
     const Layout& layout = view_.deployment.layout();
     const auto can_run = [&](const Region& region) { return view_.can_run(region); };
-    if (change.kind != Change::Kind::next || change.hop_key != layout.hop_key || layout.regions.empty() ||
-        !std::ranges::all_of(layout.regions, can_run))
+    if (change.kind != Change::Kind::next || layout.regions.empty() || !std::ranges::all_of(layout.regions, can_run))
         return false;
+    // Other changes must not keep a revoked device in the mesh. A newcomer would be shut out with it.
+    const bool rekeys = change.hop_key != layout.hop_key;
     // A small one is soon made again, and would bring back links that have been lost since.
     const bool keeps_regions =
         std::ranges::all_of(change.regions, [&](const Region& region) { return change.ends(region.name); });
@@ -191,7 +194,7 @@ bool Changeover::is_overtaken(const Change& change, std::size_t devices) const {
         const auto holding = view_.holdings.find(device);
         const bool has_started_afresh =
             holding != view_.holdings.end() && holding->second.empty_at > issued_at(change.edition);
-        return is_cheap || next == nullptr || (has_started_afresh && next->parent != part->parent);
+        return next == nullptr || (!rekeys && (is_cheap || (has_started_afresh && next->parent != part->parent)));
     };
     const auto has_newcomers = [&](const Region& region) {
         return change.ends(region.name) && std::ranges::any_of(region.members.devices, has_joined_since);
@@ -199,7 +202,8 @@ bool Changeover::is_overtaken(const Change& change, std::size_t devices) const {
     const auto has_other_flows = [&](const Region& region) {
         return region.flows_digest != digest(view_.lists.flows_of(region.members.devices));
     };
-    return std::ranges::any_of(layout.regions, has_newcomers) || std::ranges::any_of(change.regions, has_other_flows);
+    return std::ranges::any_of(layout.regions, has_newcomers) ||
+           (!rekeys && std::ranges::any_of(change.regions, has_other_flows));
 }
 
 bool Changeover::awaits_standbys(Instant now, bool is_planning) {
@@ -210,7 +214,7 @@ bool Changeover::awaits_standbys(Instant now, bool is_planning) {
     if (view_.time.mapping.to_network(now) >= std::min(twice_as_late, latest)) return false;
     Progress all;
     for (const Change& change : layout.changes) {
-        const Progress progress = layout.allows(change) ? progress_of(change) : Progress();
+        const Progress progress = layout.allows(change) ? progress_of(now, change) : Progress();
         all.devices += progress.devices;
         all.holders += progress.holders;
     }
@@ -229,7 +233,7 @@ std::optional<Layout> Changeover::start_with_standby(Instant now) const {
     if (!layout.regions.empty() || standby == layout.changes.end() || first == layout.changes.end())
         return std::nullopt;
     // With more to deliver, a new first plan is sooner.
-    const Progress progress = progress_of(*standby);
+    const Progress progress = progress_of(now, *standby);
     if (2 * progress.carried <= progress.devices) return std::nullopt;
     Layout next = layout;
     next.version = view_.next_version(now);
@@ -251,7 +255,7 @@ std::optional<Layout> Changeover::review(Instant now, bool is_planning) {
     if (std::optional<Layout> next = start_with_standby(now)) return next;
     if (view_.deployment.is_disputed()) {
         const Change all{.is_urgent = true, .regions = layout.regions};
-        const Progress progress = progress_of(all);
+        const Progress progress = progress_of(now, all);
         Layout next = begin_next();
         next.restate(view_.cycle_at(now) + notice_lead(all, progress.devices, progress.depth));
         return next;
@@ -260,7 +264,7 @@ std::optional<Layout> Changeover::review(Instant now, bool is_planning) {
     for (std::size_t place = layout.changes.size(); place-- > 0;) {
         const Change& change = layout.changes[place];
         if (!view_.wants(change)) continue;
-        const Progress progress = progress_of(change);
+        const Progress progress = progress_of(now, change);
         Watch& watch = watches_[change.edition] = before.try_emplace(change.edition, Watch{0, now}).first->second;
         if (progress.holders > watch.holders) watch = {progress.holders, now, watch.nearly_all_at};
         const double enough = change.absent ? enough_for_a_standby : nearly_all;

@@ -32,7 +32,7 @@ private:
         Instant nearly_all_at = never;
     };
 
-    [[nodiscard]] Progress progress_of(const Change& change) const;
+    [[nodiscard]] Progress progress_of(Instant now, const Change& change) const;
     [[nodiscard]] bool is_due(Instant now, const Change& change, const Progress& progress, const Watch& watch) const;
     [[nodiscard]] bool is_overtaken(const Change& change, std::size_t devices) const;
     [[nodiscard]] Duration settling_time(const Change& change, const Progress& progress) const;

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "punctual/core/overloaded.hpp"
+#include "punctual/mesh/manage/passing_losses.hpp"
 #include "punctual/wire/tagged.hpp"
 
 namespace punctual::mesh {
@@ -99,6 +100,7 @@ void Coordinator::follow_epoch(Instant now) {
     acting_.reset();
     view_.deployment = {};
     view_.holdings.clear();
+    view_.silences = {};
     view_.survey.end_epoch();
     view_.ready.clear();
     ready_at_.clear();
@@ -248,6 +250,7 @@ void Coordinator::learn(Instant now, const Report& report) {
     contents->ends_survey |= is_remembered && view_.survey.take_as_surveyed(report.device, contents->links);
     acting_->false_start.on_report(now, report.device,
                                    is_remembered ? DeviceReport::Purpose::survey : contents->purpose);
+    view_.silences.on_report(now, report.device, *contents);
     acting_->dispatcher.on_report(now, report.device, *contents);
     if (contents->has_challenge()) {
         view_.holdings[report.device].merge(
@@ -258,6 +261,7 @@ void Coordinator::learn(Instant now, const Report& report) {
     const bool is_survey = contents->purpose == DeviceReport::Purpose::survey;
     if (contents->noise || !contents->links.empty())
         view_.survey.add({report.device, 0, contents->noise, contents->links}, !is_ask && !is_plea);
+    if (contents->hears_well_again) learn(now, Knowledge{.corrections = mended_links(view_.survey, report.device)});
     log_.on_report(report.device, report.sent_at, *contents);
     if (is_survey) view_.survey.on_surveyed(report.device);
     // A stray has dropped its parts for its survey, and what its neighbours once told may be why it is lost.

@@ -74,8 +74,10 @@ std::vector<Address> Courier::way_to(Instant now, Address device, Edition editio
         return way;
     return ancestors(device, [&](Address node) -> std::optional<Address> {
         if (const auto bypass = bypasses_.find(node); by_bypasses && bypass != bypasses_.end()) return bypass->second;
-        if (const std::vector<Address> way = view_.way_in_force(now, node); !way.empty()) return way.front();
-        return planned_parent(node);
+        const std::vector<Address> way = view_.way_in_force(now, node);
+        const bool is_dead_end =
+            way.empty() || (by_bypasses && way.size() > 1 && view_.silences.contains(now, way.front()));
+        return is_dead_end ? planned_parent(node) : way.front();
     });
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "punctual/mesh/manage/passing_losses.hpp"
 #include "punctual/mesh/manage/standby.hpp"
 #include "punctual/mesh/manage/stranded.hpp"
 
@@ -190,6 +191,7 @@ PlanOrder Dispatcher::order_for(Instant now, const Round& round, const Members& 
     PlanOrder order{members, round.lists.flows_of(members.devices), view_.survey.among(members.nodes(), has_reported)};
     order.channels = view_.hardware.channels;
     order.is_first = !round.absent && view_.deployment.layout().regions.empty();
+    excuse_absences(order.survey);
     repairs_.discount(now, order.survey);
     return order;
 }

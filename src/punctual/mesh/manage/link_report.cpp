@@ -15,7 +15,7 @@ constexpr float least_dbm = -135;
 /// A plan uses a link's better channels, so the steps are finest there.
 constexpr std::array<float, 1 << LinkReport::bits_per_channel> gaps_db{0, 2, 4, 6, 8, 11, 15, 25};
 static_assert(LinkReport::bits_per_channel == NoiseReport::bits_per_channel);
-constexpr float most_delivery = (1 << LinkReport::delivery_bits) - 1;
+constexpr float most_delivery = LinkReport::full_delivery;
 
 std::uint8_t to_level(float dbm) { return std::lround(std::clamp(2 * (dbm - least_dbm), 0.F, 255.F)); }
 float from_level(std::uint8_t level) { return least_dbm + static_cast<float>(level) / 2; }

@@ -9,6 +9,7 @@ namespace punctual::mesh {
 
 struct LinkReport {
     static constexpr std::size_t delivery_bits = 4;
+    static constexpr std::uint8_t full_delivery = (1 << delivery_bits) - 1;
     static constexpr std::size_t bits_per_channel = 3;
 
     Address from{};

@@ -28,8 +28,11 @@ void code_gaps(FieldReader& in, std::uint64_t& codes, const std::vector<Channel>
 void code_report(auto& io, auto& report, const Hardware& hardware) {
     const std::vector<Channel> channels = channels_in(report.channels.value_or(channel_set(hardware.channels)));
     io.field(report.purpose, 2);
-    if (report.has_challenge()) io.field(report.challenge, byte_bits * sizeof(Challenge));
     io.field(report.ends_survey, 1);
+    const bool is_news = report.purpose == DeviceReport::Purpose::news;
+    const bool is_plea = is_news && report.ends_survey;
+    if (report.has_challenge() && !is_plea) io.field(report.challenge, byte_bits * sizeof(Challenge));
+    if (is_news && !is_plea) io.field(report.hears_well_again, 1);
     io.maybe(report.held, [&](auto& version) { io.field(version, plan_version_bits); });
     io.maybe(report.noise, [&](auto& noise) {
         io.field(noise.quietest, byte_bits);

@@ -36,8 +36,11 @@ struct DeviceReport {
     std::vector<LinkReport> links;
     Challenge challenge{};
     std::optional<ChannelSet> channels;  ///< Those of its noise and links, if the plant has a `Tuning`.
+    bool hears_well_again = false;       ///< Only in news: see `HearingCheck`.
 
-    [[nodiscard]] bool has_challenge() const { return purpose == Purpose::survey || purpose == Purpose::ask; }
+    /// News has one too, since gateways that have all restarted may keep the epoch and lack the device's. It could then
+    /// open none of their parcels.
+    [[nodiscard]] bool has_challenge() const { return purpose != Purpose::confirm && purpose != Purpose::plea; }
     bool operator==(const DeviceReport&) const = default;
 };
 

@@ -5,6 +5,7 @@
 
 #include "punctual/core/directory.hpp"
 #include "punctual/mesh/manage/deployment.hpp"
+#include "punctual/mesh/manage/silences.hpp"
 #include "punctual/mesh/root_carrier.hpp"
 
 namespace punctual::mesh {
@@ -67,6 +68,7 @@ struct PlantView {
     std::vector<PlannedGateway> ready;  ///< Those that serve and have a survey, in order.
     Deployment deployment;
     std::map<Address, Holding> holdings;
+    Silences silences;
 
     [[nodiscard]] std::int64_t cycle_at(Instant now) const {
         return time.mapping.to_network(now).time_since_epoch() / Timing(hardware).cycle();

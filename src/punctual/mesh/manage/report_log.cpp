@@ -42,7 +42,8 @@ std::optional<NetworkTime> NodeLog::measured_at(Address neighbour) const {
 
 void ReportLog::on_report(Address node, NetworkTime sent_at, const DeviceReport& report) {
     note(sent_at, {node, 0, report.noise, report.links});
-    if (report.has_challenge()) count_join(entry(node), sent_at, report.challenge);
+    if (report.has_challenge() && report.purpose != DeviceReport::Purpose::news)
+        count_join(entry(node), sent_at, report.challenge);
     if (report.purpose == DeviceReport::Purpose::news) set_losses(entry(node), sent_at, report.losses);
 }
 

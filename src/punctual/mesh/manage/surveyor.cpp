@@ -16,14 +16,14 @@ constexpr int news_gap = 30;
 constexpr int most_news_doublings = 7;
 
 Instant changed_at(const Surveyor::Findings& findings) {
-    return std::max(findings.noise_changed_at, findings.losses_changed_at);
+    return std::max({findings.noise_changed_at, findings.losses_changed_at, findings.hearing_mended_at});
 }
 
 }  // namespace
 
 Surveyor::Findings findings_of(const Joining& joining) {
     return {joining.surveyed_at(), joining.report_spread(), joining.noise_changed_at(), joining.losses_changed_at(),
-            joining.losses(),      joining.hears_a_plan(),  joining.caution()};
+            joining.losses(),      joining.hears_a_plan(),  joining.caution(),          joining.hearing_mended_at()};
 }
 
 void Surveyor::follow(Instant now, const SharedTime& time) {
@@ -85,6 +85,7 @@ std::optional<DeviceReport> Surveyor::poll(Instant now, const Findings& findings
     repeat_at_ = now + random_.between(gap, gap * 3 / 2);
     DeviceReport news{.purpose = DeviceReport::Purpose::news, .losses = findings.losses, .channels = channels_};
     if (findings.noise_changed_at != Instant::min()) news.noise = to_report(measure().noise_dbm, hardware_);
+    news.hears_well_again = findings.hearing_mended_at != Instant::min();
     return news;
 }
 

@@ -19,6 +19,7 @@ public:
         LinkLosses losses;
         bool hears_a_plan = false;
         double caution = 1;
+        Instant hearing_mended_at = Instant::min();
     };
     using Measure = std::function<RadioSurvey()>;
 

@@ -27,6 +27,12 @@ struct BrokenLink {
 };
 using BrokenLinks = Few<BrokenLink, 4>;
 
+/// How many in a row have gone well at a node, up to now.
+struct CleanRun {
+    std::int64_t tries = 0;   ///< Its own, which were acknowledged.
+    std::int64_t frames = 0;  ///< Its neighbours', which arrived undamaged.
+};
+
 struct WantedClock {
     Address neighbour{};
     bool is_unknown = false;  ///< If not, it is only old.
@@ -67,6 +73,7 @@ public:
     /// Of the link to the parent and those that are a route's first way, the ones that fail every try or most of them,
     /// the longest first.
     [[nodiscard]] virtual BrokenLinks broken_links() const { return {}; }
+    [[nodiscard]] virtual CleanRun clean_run() const { return {}; }
 
     /// The first instant from `from` on at which the radio can be taken for `length`, without touching an appointment
     /// or a frame that is waiting for its window. `never` if no cycle has such a gap. Own windows don't count.

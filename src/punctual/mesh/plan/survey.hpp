@@ -48,6 +48,9 @@ using Survey = std::vector<RadioSurvey>;
 /// A change of noise that is worth a report: about twice a fade's deviation, which a usual link's margin can't spare.
 inline constexpr float notable_noise_db = 6;
 
+/// A `HeardLink::delivery` up to this is more than bad luck, if most of a node's links have it.
+inline constexpr float lossy_delivery = 0.87F;
+
 /// One beacon that was heard after the survey.
 struct Sighting {
     Address from{};

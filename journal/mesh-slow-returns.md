@@ -1,0 +1,32 @@
+# Why flows are not back a minute after faults
+
+**The problem.** The swarm failed 10 of the 600 seeds from 3,100,001: eight as `not_readmitted` and two as `stuck`. The goal was none in 4,000. It is not met.
+
+## The causes
+
+A model traced those ten, four seeds that were known, and six that failed later. For each it printed the flow's path, plan and survey beside a calm run's.
+
+| cause | seeds | state |
+|---|---|---|
+| The flow barely fits. The first plan suits it, and a later one from as good a survey does not | 3100009, 3100255, 3100275, 3100558 | open |
+| A marked flow finds no room beside heavy ones | 830453, 3100262, 3200102, 3200155 | open |
+| [A fault during the survey](bugs/faults-in-the-survey-shape-every-plan.md) | 830154, 3100238, 1000033 | fixed, unless the device restarts |
+| Whole plans take 25 to 70 s to deliver, or keep replacing each other, in a deep or overloaded plant | 16, 24, 1000166 | open |
+| [Network time changes its rate](bugs/network-time-changes-its-rate.md) | 3100194, 3100526 | devices follow sooner |
+| [Gateways keep the epoch and lose the plans](bugs/gateways-keep-the-epoch-and-lose-the-plans.md) | 3200080 | fixed |
+| [A new hop key shuts newcomers out](bugs/new-hop-key-shuts-newcomers-out.md) | 3100005 | fixed |
+| A fast valve's bundled receipts keep it from its trial | 3200045 | open |
+| A device misses the survey, no gateway has an old one, and the first plan rests on the three links of its asks | 3100319 | open |
+
+A seed stands for its failure only at the commit where it was traced.
+
+## Tried, and not kept
+
+- **An urgent whole plan when a quarter of a small region's flows are marked.** In two bad seeds of the crash of a loaded relay, the share on time went from 0.31 and 0.55 to 0.16 and 0.50. The pace is not what limits delivery there: all parts share links of two windows.
+- **Whole plans at most 48 s apart while any flow is marked.** It cured no seed, and the overloaded plant of seed 16 got eight plans in two calm minutes.
+
+## What is left
+
+- The planner does not know which flows its last plan held. Keeping a plan that worked, across epochs too, would remove the commonest cause. Planning by bounds [did not](mesh-after-faults.md#what-failed).
+- A flow with q = 0.999 and 120 ms seldom fits even one hop, since Chernoff's bound at the mesh's fixed theta adds 114 ms. In seed 3100255 every reading was on time.
+- After the crash of a loaded relay, some children bridge the loss and put off their report, although the bridge sheds their flows. Those that do report are patched onto a relay with one appointment. The whole plan that would end this takes 14 s to deliver, and each further patch voids it.

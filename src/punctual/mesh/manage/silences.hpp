@@ -1,0 +1,39 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+
+#include "punctual/mesh/manage/parcel_contents.hpp"
+
+namespace punctual::mesh {
+
+/// The devices that are likely to be dead: a neighbour has lost them, and they have sent no report since.
+class Silences {
+public:
+    void on_report(Instant now, Address node, const DeviceReport& report) {
+        lost_.erase(node);
+        if (report.purpose != DeviceReport::Purpose::news) return;
+        std::erase_if(lost_, [&](const auto& entry) {
+            return entry.second.by == node && std::ranges::count(report.losses, entry.first, &LinkLoss::neighbour) == 0;
+        });
+        for (const LinkLoss& loss : report.losses) {
+            if (loss.is_used) lost_.try_emplace(loss.neighbour, Loss{node, now});
+        }
+    }
+
+    [[nodiscard]] bool contains(Instant now, Address device) const {
+        const auto loss = lost_.find(device);
+        return loss != lost_.end() && now >= loss->second.at + time_to_restart;
+    }
+
+private:
+    struct Loss {
+        Address by{};
+        Instant at;
+    };
+    static constexpr Duration time_to_restart = 5s;
+
+    std::map<Address, Loss> lost_;
+};
+
+}  // namespace punctual::mesh
