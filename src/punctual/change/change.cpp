@@ -16,6 +16,7 @@
 #include "punctual/live/provisioning/sites.hpp"
 #include "punctual/live/provisioning/started_settings.hpp"
 #include "punctual/mesh/station_config.hpp"
+#include "punctual/values/payload_format.hpp"
 
 namespace punctual::change {
 namespace {
@@ -29,6 +30,8 @@ constexpr const char* rollout_file = "apply.rollout";
 constexpr Duration worth_saying = 3s;
 /// For what a killed `apply` has left to be settled.
 constexpr Duration lock_patience = 10s;
+/// A device looks at its file once a second.
+constexpr Duration time_to_read_file = 3s;
 
 /// In the state folder while a gateway is being removed, for a later run that has to judge whether it may go.
 struct SoundFlows {
@@ -208,6 +211,9 @@ Outcome Change::apply(Duration watch) {
     const std::set<std::string> wanted = gateway_names(wanted_);
     const std::set<std::string> running = gateway_names(running_);
     std::erase_if(needed_gateways_, [&](const auto& name) { return wanted.contains(name) || !running.contains(name); });
+    slowed_ = slowed_valves();
+    held_.insert(slowed_.begin(), slowed_.end());
+
     note_ungranted();
     // A stolen device's removal must not wait for another row's trial.
     Outcome outcome;
@@ -217,6 +223,7 @@ Outcome Change::apply(Duration watch) {
     await_channels(outcome);
     change_gateways(watch, outcome);
     trial_.await_admission(ids_of(resumed), watch);
+    await_files(outcome);
     std::vector<std::size_t> on_trial = screen(watch, outcome);
     on_trial.insert(on_trial.end(), resumed.begin(), resumed.end());
     try_out(std::move(on_trial), watch, outcome);
@@ -252,8 +259,46 @@ void Change::settle() {
     close_trial();
 }
 
+std::vector<std::size_t> Change::slowed_valves() const {
+    const std::vector<FlowEntry> ungranted = live::read_ungranted(state_).flows;
+    const std::map<FlowId, PayloadFormat> formats = formats_of(running_);
+    std::vector<std::size_t> rows;
+    for (std::size_t row = 0; row < wanted_.flows.size(); ++row) {
+        const auto& [name, loop, valve] = wanted_.flows[row];
+        if (valve.direction != Direction::down || !formats.contains(valve.id)) continue;
+        const PayloadFormat& old = formats.at(valve.id);
+        // The last `apply` has written the longer watchdog, but only the operator knows if the device has it.
+        const bool may_lack_file = !options_.files_copied && std::ranges::count(ungranted, name, &FlowEntry::name) > 0;
+        const Duration watchdog = may_lack_file ? old.flow().period + old.flow().deadline : old.watchdog();
+        if (valve.period + valve.deadline > watchdog) rows.push_back(row);
+    }
+    return rows;
+}
+
+void Change::await_files(Outcome& outcome) {
+    bool any_goes_on = false;
+    for (const std::size_t row : slowed_) {
+        const FlowSpec& valve = wanted_.flows[row].spec;
+        if (!live::runs_from(state_, valve.device)) {
+            keep(row,
+                 "it would fail safe between commands. Give its device the new file, which has the longer watchdog, "
+                 "and run this again with --files-copied",
+                 outcome);
+            continue;
+        }
+        any_goes_on = true;
+        if (!live::needs_trial(running_, before_.at(valve.id), valve)) held_.erase(row);
+    }
+    if (!any_goes_on) return;
+    for (const net::MachineTime end = net::machine_now() + time_to_read_file; net::machine_now() < end;) trial_.pause();
+    put_in_force(outcome);
+}
+
 std::vector<std::size_t> Change::screen(Duration watch, Outcome& outcome) {
-    const std::vector<std::size_t> harder(held_.begin(), held_.end());
+    std::vector<std::size_t> harder(held_.begin(), held_.end());
+    std::erase_if(harder, [&](std::size_t row) {
+        return std::ranges::count(outcome.kept, wanted_.flows[row].name, &Verdict::flow) > 0;
+    });
     trial_.watch(ids_of(harder), watch);
     std::vector<std::size_t> passed;
     for (const std::size_t row : harder) {
@@ -452,6 +497,14 @@ void Change::put_in_force(Outcome& outcome, const std::optional<GatewayStep>& st
     Plant plant = loaded_;
     for (const std::size_t row : held_)
         live::put_back(plant.directory, row, running_, before_.at(wanted_.flows[row].spec.id));
+    for (const std::size_t row : slowed_) {
+        if (!held_.contains(row)) continue;
+        const FlowId valve = plant.directory.flows[row].spec.id;
+        Instrument instrument = plant.directory.instruments.of(valve);
+        std::erase(plant.directory.instruments.listed, instrument);
+        instrument.watchdog = format_of(loaded_.directory, valve).watchdog();
+        plant.directory.instruments.add(std::move(instrument));
+    }
     known_ = catch_up(known_, trial_.directory());
     std::set<std::string> gateways = gateway_names(known_.directory);
     plant.directory.membership = known_.directory.membership;

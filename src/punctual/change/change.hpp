@@ -58,6 +58,10 @@ public:
 private:
     void add_moves();
     void take_channels(const std::vector<Channel>& first, Mistakes& impossible);
+    /// The rows of valves whose commands would come too seldom for the watchdog in their devices' files.
+    [[nodiscard]] std::vector<std::size_t> slowed_valves() const;
+    /// Lets go of those whose devices have the longer watchdog by now.
+    void await_files(Outcome& outcome);
     /// Lets go of the rows that what the flows do now does not speak against, and returns them.
     std::vector<std::size_t> screen(Duration watch, Outcome& outcome);
     void try_out(std::vector<std::size_t> rows, Duration watch, Outcome& outcome);
@@ -90,6 +94,7 @@ private:
     std::map<FlowId, FlowEntry> before_;
     std::map<FlowId, FlowSpec> left_on_trial_;  ///< As they are in force.
     std::set<std::size_t> held_;                ///< The rows that are put in force as they were before.
+    std::vector<std::size_t> slowed_;           ///< While these rows are held, they have their new watchdog.
     std::vector<std::string> needed_gateways_;  ///< They stay, though their rows are gone.
     std::vector<Difference> differences_;
     std::string changed_channels_;

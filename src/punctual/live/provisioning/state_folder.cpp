@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "punctual/air/mixing.hpp"
+#include "punctual/host/boot_counter_file.hpp"
 #include "punctual/host/entropy.hpp"
 #include "punctual/plant/plant.hpp"
 
@@ -79,6 +80,11 @@ std::optional<Path> outside_copy(const StateFolder& state, std::string_view kind
     const std::optional<Path> home = state_home();
     if (!home) return std::nullopt;
     return *home / kind / plant_id(state).append(extension);
+}
+
+bool runs_from(const StateFolder& state, Address device) {
+    const Path counter = host::boot_counter_path(state.devices(), device);
+    return fs::exists(counter) && !net::try_lock(net::open_file(counter, O_RDONLY));
 }
 
 void keep_plant_id(const StateFolder& state) { net::write_private_file(state.root / plant_id_file, plant_id(state)); }

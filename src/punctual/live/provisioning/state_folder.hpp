@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "punctual/core/ids.hpp"
 #include "punctual/net/files.hpp"
 
 namespace punctual::live {
@@ -52,6 +53,9 @@ std::optional<Path> state_home();
 
 /// A file of this plant's under `state_home`, which stays as it is when the state folder is put back from a backup.
 std::optional<Path> outside_copy(const StateFolder& state, std::string_view kind, std::string_view extension);
+
+/// Whether the device runs, with the file that is in the state folder.
+bool runs_from(const StateFolder& state, Address device);
 
 /// Call it before the authority is replaced: the first one names the `outside_copy` files.
 void keep_plant_id(const StateFolder& state);
