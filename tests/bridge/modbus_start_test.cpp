@@ -153,5 +153,15 @@ TEST_F(Start, FindsItBehindALongFaultThatGoesOn) {
     EXPECT_THAT(image.last_sound(pressure), ElementsAre(2));
 }
 
+TEST_F(Start, JudgesAValueSoundByTheLimitsOfItsTime) {
+    plant.store(pressure, {50}, 2s);
+    plant.listed.ranges = {{pressure, {0, 10}}};
+    plant.store(pressure, {51}, 1s);
+    ProcessImage restarted(plant);
+    const LastValues search(plant, restarted, true, plant.date());
+    plant.answer_queries();
+    EXPECT_THAT(restarted.last_sound(pressure), ElementsAre(50));
+}
+
 }  // namespace
 }  // namespace punctual::bridge

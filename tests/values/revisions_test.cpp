@@ -171,7 +171,9 @@ TEST_F(Revisions, AValueKeepsItsPlaceAndSoItsRegisters) {
     EXPECT_THAT(change(20, 13, {{"flow"}, {"temp"}, {"pressure"}}),
                 ElementsAre(HasSubstr("\"pressure\" in another place")));
     EXPECT_THAT(change(20, 6, {{"Pressure"}}), ElementsAre(HasSubstr("in another place")));
-    EXPECT_THAT(change(20, 13, {{"flow"}, {"pressure"}, {"temp"}}), IsEmpty());
+    EXPECT_THAT(change(20, 6, {{"flow"}}), IsEmpty());
+    EXPECT_THAT(change(30, 13, {{"flow"}, {"temp"}, {"pressure"}}), ElementsAre(HasSubstr("in another place")));
+    EXPECT_THAT(change(30, 13, {{"flow"}, {"pressure"}, {"temp"}}), IsEmpty());
 }
 
 }  // namespace

@@ -69,7 +69,8 @@ void LastValues::on_answer(Search search, const History& answer) {
     if (!answer.rows.empty()) search.newest = answer.rows.back();
     const PastFormats past(port_.directory(), search.flow.id);
     for (const HistoryRow& row : answer.rows) {
-        if (has_present_meaning(past, row) && image_.is_sound(row.flow, row.payload)) search.sound = row.payload;
+        if (has_present_meaning(past, row) && image_.is_sound(row.flow, past.unpack(row.payload).values))
+            search.sound = row.payload;
     }
     if (whole) {
         if (search.newest) restore(*std::exchange(search.newest, std::nullopt));

@@ -98,8 +98,8 @@ const PayloadFormat* ProcessImage::format(FlowId flow) const {
 
 ProcessImage::Tag* ProcessImage::find(FlowId flow) { return format(flow) != nullptr ? &tags_[number(flow)] : nullptr; }
 
-bool ProcessImage::is_sound(FlowId flow, const Payload& payload) const {
-    return values_in(*format(flow), payload).fault.empty();
+bool ProcessImage::is_sound(FlowId flow, const Values& values) const {
+    return values.fault.empty() && fits_(flow, values.numbers);
 }
 
 std::vector<double> ProcessImage::last_sound(FlowId flow) const {

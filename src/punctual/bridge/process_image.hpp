@@ -30,8 +30,8 @@ public:
     [[nodiscard]] Sample sample(FlowId flow, Instant now) const;
     /// The numbers of a listed flow's last message that was no fault. Empty if there is none.
     [[nodiscard]] std::vector<double> last_sound(FlowId flow) const;
-    /// Whether the payload would be no fault in a listed flow.
-    [[nodiscard]] bool is_sound(FlowId flow, const Payload& payload) const;
+    /// Whether the values are no fault, and fit the flow's registers.
+    [[nodiscard]] bool is_sound(FlowId flow, const Values& values) const;
     /// Takes a reading or receipt from history, unless the flow has had a live one. Without `sent_after`, it is stale.
     void restore(const HistoryRow& row, std::optional<Instant> sent_after);
     /// Takes history's last payload that is no fault, unless the flow has one.

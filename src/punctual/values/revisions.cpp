@@ -12,12 +12,14 @@ FormatRevision revision_of(const PayloadFormat& format, UtcTime since) {
     return {format.flow().id, since, format.flow().payload_bytes, format.variables()};
 }
 
-/// The name of a value that both lists have, in different places. Empty if there is none.
-std::string first_moved(const std::vector<Variable>& before, const std::vector<Variable>& after) {
-    for (auto each = after.begin(); each != after.end(); ++each) {
-        const auto old =
-            std::ranges::find(before, folded(each->name), [](const Variable& it) { return folded(it.name); });
-        if (old != before.end() && old - before.begin() != each - after.begin()) return each->name;
+/// The name of a value that is not in the place which it last had. Empty if there is none.
+std::string first_moved(const std::vector<FormatRevision>& past, const std::vector<Variable>& variables) {
+    std::map<std::string, std::size_t> places;
+    for (const FormatRevision& old : past) {
+        for (std::size_t i = 0; i < old.variables.size(); ++i) places[folded(old.variables[i].name)] = i;
+    }
+    for (std::size_t i = 0; i < variables.size(); ++i) {
+        if (places.try_emplace(folded(variables[i].name), i).first->second != i) return variables[i].name;
     }
     return {};
 }
@@ -29,7 +31,7 @@ std::string mistake_of(const PayloadFormat& format, const std::vector<FormatRevi
     if (count == 0 || count > most_variables || bytes > format.flow().payload_bytes ||
         (!fail_safe.empty() && fail_safe.size() != count))
         return fmt::format("needs 1 to {} values that fit its payload, all or none with a fail-safe", most_variables);
-    const std::string moved = past.empty() ? "" : first_moved(past.back().variables, format.variables());
+    const std::string moved = first_moved(past, format.variables());
     const auto rival = [&](std::size_t size) {
         return std::ranges::find_if(past, [&](const FormatRevision& old) {
             return old.payload_bytes == size && !same_layout(old.variables, format.variables());
