@@ -75,7 +75,7 @@ public:
         arguments.add("--addresses", addresses_, "A TOML file that says where each new gateway listens").called("FILE");
         arguments.flag("--files-copied", files_copied_,
                        "Every device has its file with the channels and watchdogs that are in force");
-        arguments.add("--wait", wait_s_, "How long to wait for each stage of a change of gateways or channels")
+        arguments.add("--wait", wait_s_, "How long to wait for each stage of a change of gateways, channels or hop key")
             .between(1, 86400)
             .called("SECONDS");
         declare_json(arguments, json_);

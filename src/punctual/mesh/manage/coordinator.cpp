@@ -65,8 +65,11 @@ wire::LinkPage Coordinator::links(Instant now, const wire::LinksWanted& wanted) 
 Coverage Coordinator::coverage(Instant now) const {
     if (!acting_) return {};
     Coverage coverage{.stranded = acting_->dispatcher.stranded(), .channels = view_.hardware.channels};
-    for (const Region& region : view_.deployment.layout().regions) {
-        if (view_.cycle_at(now) < region.notice.start_cycle) return {};
+    const Layout& layout = view_.deployment.layout();
+    coverage.owes_hop_key = !layout.regions.empty() && layout.hop_key.revocations != view_.lists.revocations;
+    for (const Region& region : layout.regions) {
+        // The plan that is about to start may be the one that brings the key.
+        if (view_.cycle_at(now) < region.notice.start_cycle) return {.owes_hop_key = view_.lists.revocations > 0};
         for (const PlannedGateway& gateway : region.members.gateways) coverage.cells.push_back(gateway.address);
         if (region.channels != view_.hardware.channels) coverage.channels.clear();
     }
