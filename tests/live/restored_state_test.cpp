@@ -6,8 +6,12 @@
 #include "punctual/host/setup_file.hpp"
 #include "punctual/live/gateway/setup_watch.hpp"
 #include "punctual/live/provisioning/boot_counts.hpp"
+#include "punctual/live/provisioning/folder_mark.hpp"
 #include "punctual/live/provisioning/gateway_setup.hpp"
+#include "punctual/live/provisioning/key_files.hpp"
+#include "punctual/live/provisioning/plant_numbers.hpp"
 #include "punctual/live/provisioning/provision.hpp"
+#include "punctual/live/provisioning/renewal_record.hpp"
 #include "punctual/live/provisioning/revoked_list.hpp"
 #include "punctual/mesh/frame/message_key.hpp"
 #include "support/known_issue.hpp"
@@ -76,6 +80,40 @@ TEST_F(RestoredState, CatchesUpWithTheCopyOutsideIt) {
     EXPECT_NE(add_valve("PV-201").device.address, first.device.address);
 }
 
+TEST_F(RestoredState, AtAnotherPathCatchesUpToo) {
+    revoke_client(state, "dcs");
+    keep_revoked_copy(state);
+    record_keys(state, PlantKeys{}.with_new_hop_key());
+    restore();
+    recall_renewals(state);
+    recall_renewals({backup});
+    EXPECT_EQ(StateKeys({backup}).renewed.hop_renewals, 1);
+    EXPECT_TRUE(revoked_clients({backup}).contains("dcs"));
+}
+
+TEST_F(RestoredState, TakesNothingFromARehearsalOnACopy) {
+    if (identity_of(state.root).born_s == 0) GTEST_SKIP() << "this file system keeps no times of birth";
+    const StateFolder original = state;
+    const StateFolder copy{scratch.path() / "copy"};
+    // A file system's clock is coarse.
+    while (fs::create_directory(copy.root) && identity_of(copy.root).born_ns == identity_of(original.root).born_ns)
+        fs::remove(copy.root);
+    fs::copy(original.root, copy.root, fs::copy_options::recursive);
+    state = copy;
+    add_valve("PV-202");
+    revoke_client(copy, "dcs");
+    keep_revoked_copy(copy);
+    record_keys(copy, PlantKeys{}.with_new_hop_key());
+    state = original;
+    for (const bool restored : {false, true}) {
+        if (restored) restore();
+        recall_renewals(original);
+        EXPECT_EQ(StateKeys(original).renewed.version, 0) << restored;
+        EXPECT_TRUE(revoked_clients(original).empty()) << restored;
+        EXPECT_EQ(known_numbering(original).directory.version, 1) << restored;
+    }
+}
+
 TEST_F(RestoredState, CatchesUpWithItsGatewaysFolder) {
     const client::DeviceSetup first = add_valve("PV-202");
     fs::remove_all(state_home().value() / "numbering");
@@ -115,7 +153,7 @@ TEST_F(RestoredState, OnAnotherMachineGivesNoFlowTheKeyOfAnotherOfItsDevice) {
 
 class RevokedDevice : public RestoredState {};
 
-TEST_F(RevokedDevice, KnownIssueStillHoldsTheHopKeysOfTheMesh) {
+TEST_F(RevokedDevice, KnownIssueStillHoldsTheJoinKey) {
     const DeviceKeys stolen = client::read_device_setup(state.device("PV-1003")).keys;
     ++std::ranges::find(plant.directory.devices, "PV-1003", &DeviceEntry::name)->hardware;
     again();

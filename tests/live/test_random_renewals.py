@@ -16,6 +16,8 @@ from spread_plant import SpreadTest, takes_calls
 COMMANDS = ("renew authority", "renew authority --stolen", "renew certificates", "renew plant-key",
             "credential dcs --revoke")
 MOST_REPEATS = 6
+# By then every gateway runs and every file has been copied, so only a slow machine can keep a command waiting.
+PATIENT_REPEAT = 4
 
 
 def private_key(state: Path) -> str:
@@ -41,13 +43,16 @@ class RandomRenewals(SpreadTest):
             self.copy_credentials("air", "devices", *(name for name in GATEWAYS
                                                       if "--stolen" in command or name not in self.gateways))
 
-    def play(self, command: str, draw: random.Random) -> None:
-        words = command.split() + ["--watch", "5"] * ("renew" in command)
+    def play(self, command: str, draw: random.Random) -> str | None:
+        """Returns the gateway that was off, if any."""
+        def words(watch_s: int = 5) -> list[str]:
+            return command.split() + ["--watch", str(watch_s)] * ("renew" in command)
+
         absent = draw.choice([*GATEWAYS, None, None])
         if absent:
             self.stop_gateways(absent)
         print(f"{command}, without {absent}")
-        first = self.start(*words)
+        first = self.start(*words())
         time.sleep(draw.choice([0.1, 5]) * draw.random())
         first.kill()
         done = first.wait() == 0
@@ -59,29 +64,69 @@ class RandomRenewals(SpreadTest):
             if absent and repeat == 2:
                 self.start_gateway(absent)
             force = ["--force"] * ("authority" in command and absent is not None and repeat == 1)
-            if done := done or self.succeeds(*words, *force):
+            if done := done or self.succeeds(*words(60 if repeat >= PATIENT_REPEAT else 5), *force):
                 break
             self.copy_what_was_renewed(command)
         self.assertTrue(done, command)
+        return absent
 
-    def assert_retired(self, clients: list[Path]) -> None:
+    def assert_retired(self, clients: list[Path], but_at: str | None) -> None:
         for client in clients:
-            self.assertEqual([name for name in self.gateways if takes_calls(name, client)], [], client)
+            self.assertEqual([name for name in self.gateways if name != but_at and takes_calls(name, client)], [])
+            self.assertFalse(self.readings("--access", client))
+
+    def assert_learns(self, gateway: str, retired: list[Path], least_key_version: int) -> None:
+        """One that has just started takes old certificates until it hears a peer, but serves nobody until then."""
+        eventually(self.machine(f"gateways/{gateway}/restart.outcome").exists)
+        eventually(lambda: not any(takes_calls(gateway, client) for client in retired))
+        self.assertTrue(takes_calls(gateway, self.state / "clients/operator"), gateway)
+        eventually(lambda: key_version(self.machine(f"gateways/{gateway}")) >= least_key_version)
+
+    def start_gateway(self, name: str) -> None:
+        self.machine(f"gateways/{name}/restart.outcome").unlink(missing_ok=True)
+        super().start_gateway(name)
+
+    def restore_gateway(self, name: str) -> None:
+        """From the folder that it was first given, with its present credential."""
+        self.stop_gateways(name)
+        shutil.rmtree(self.machine(f"gateways/{name}"))
+        shutil.copytree(self.scratch / "first/gateways" / name, self.machine(f"gateways/{name}"))
+        self.copy_credentials(name)
+
+    def flows_heard(self) -> set[str]:
+        return {reading["flow"] for reading in self.readings()}
+
+    def assert_first_key_is_retired(self) -> None:
+        shutil.copy(self.scratch / "first/devices/PT-3.device", self.machine("devices"))
+        eventually(lambda: all(self.flows_heard() == {"PT-1.PV", "PT-2.PV"} for _ in range(3)))
+        self.copy_what_was_renewed("plant-key")
+        eventually(lambda: "PT-3.PV" in self.flows_heard())
+
+    def assert_sound(self, retired: list[Path], least_key_version: int, revoked: bool) -> None:
+        eventually(lambda: len(self.flows_heard()) == 3)
+        eventually(lambda: self.succeeds("send", "PV-1.OUT", "1"))
+        for name in GATEWAYS:
+            self.assert_learns(name, retired, least_key_version)
+            # Once the authority is renewed, the client is refused for its certificate too.
+            eventually(lambda: not revoked or b"dcs" in self.machine(f"gateways/{name}/folder.mark").read_bytes())
+        if revoked:
+            self.assertFalse(self.succeeds("send", "PV-1.OUT", "1", "--access", self.state / "clients/dcs"))
 
     def test_nothing_retired_works_and_every_sound_part_does(self) -> None:
         draw = random.Random(int(os.environ.get("PUNCTUAL_RENEWAL_SEED", "1")))
         self.spread()
         self.punctual("credential", "dcs", "--command")
+        shutil.copytree(self.state, self.scratch / "first")
         retired: list[Path] = []
         revoked = False
         least_key_version = 0
-        for command in draw.sample(COMMANDS, len(COMMANDS)):
+        for command in [*draw.sample(COMMANDS, len(COMMANDS)), "renew hop-key"]:
             before = Path(shutil.copytree(self.state / "clients/operator", self.scratch / command))
-            self.play(command, draw)
+            absent = self.play(command, draw)
             retired += [before] * ("authority" in command)
             revoked |= "--revoke" in command
             least_key_version = max(least_key_version, key_version(self.state))
-            self.assert_retired(retired)
+            self.assert_retired(retired, but_at=absent)
             if "plant-key" in command:
                 self.copy_what_was_renewed(command)  # From now on, readings show that the new key is in force.
 
@@ -90,15 +135,11 @@ class RandomRenewals(SpreadTest):
                 print("restored")
                 self.restore(on_another_machine=True)
             for name in sorted(set(GATEWAYS) - set(self.gateways)):
-                outcome = self.machine(f"gateways/{name}/restart.outcome")
-                outcome.unlink(missing_ok=True)
                 self.start_gateway(name)
-                eventually(outcome.exists)
-            eventually(self.readings)
-            eventually(lambda: self.succeeds("send", "PV-1.OUT", "1"))
-            self.assert_retired(retired)
-            for name in GATEWAYS:
-                self.assertTrue(takes_calls(name, self.state / "clients/operator"), name)
-                eventually(lambda: key_version(self.machine(f"gateways/{name}")) >= least_key_version)
-            if revoked:
-                self.assertFalse(self.succeeds("send", "PV-1.OUT", "1", "--access", self.state / "clients/dcs"))
+            self.assert_sound(retired, least_key_version, revoked)
+
+        restored = draw.choice(GATEWAYS)
+        self.restore_gateway(restored)
+        self.start_gateway(restored)
+        self.assert_sound(retired, least_key_version, revoked)
+        self.assert_first_key_is_retired()

@@ -121,6 +121,20 @@ class RetiredAuthority(SpreadTest):
         self.punctual("credential", "historian", "--revoke")
         self.punctual(*AUTHORITY, "--watch", "20")
 
+    def test_a_removed_gateway_that_keeps_calling_holds_nothing_up(self) -> None:
+        self.spread()
+        devices = self.plant / "devices.csv"
+        devices.write_text("".join(row for row in devices.read_text().splitlines(True) if "GW-3" not in row))
+        self.punctual("apply", self.plant, "--watch", "6")
+        self.assertNotIn("GW-3", self.punctual(*AUTHORITY, "--watch", "5", status=1))
+        self.copy_credentials("air", "devices")
+        self.punctual(*AUTHORITY, "--watch", "20")
+
+    def test_the_operator_does_without_an_authority_that_is_damaged(self) -> None:
+        self.run_plant()
+        (self.state / "authority.pem").write_text("damaged")
+        self.punctual("watch", "--for", "1")
+
     def test_a_devices_host_that_has_not_got_its_certificate_is_named(self) -> None:
         self.spread()
         self.punctual("renew", "certificates", "--days", "100")

@@ -31,16 +31,24 @@ client::Access read_and_warn(const std::filesystem::path& folder) {
     return access;
 }
 
+/// A client can do without it. The commands that need it say what is wrong.
+std::optional<net::Credential> readable_authority(const live::StateFolder& state) try {
+    net::Credential authority{net::read_file(state.authority())};
+    std::ignore = net::facts_of(authority);
+    return authority;
+} catch (const std::runtime_error&) {
+    return std::nullopt;
+}
+
 /// `renew authority` writes the authority first. A backup from that moment has an operator of the retired one.
 /// The file itself is mended, since other programs read it too.
 client::Access operators_access(const live::StateFolder& state) {
     const std::filesystem::path folder = state.client(live::operator_client);
     client::Access access = read_and_warn(folder);
-    if (!exists(state.authority())) return access;
-    const net::Credential authority{net::read_file(state.authority())};
+    const std::optional<net::Credential> authority = readable_authority(state);
     if (const net::CertificateFacts own = net::facts_of(access.credential);
-        own.authority < net::facts_of(authority).authority) {
-        access.credential = net::issue(authority, own.holder);
+        authority && own.authority < net::facts_of(*authority).authority) {
+        access.credential = net::issue(*authority, own.holder);
         net::write_private_file(folder / client::credential_file, access.credential.pem);
     }
     return access;

@@ -260,7 +260,7 @@ void GatewayNode::follow_links() {
 }
 
 void GatewayNode::follow_secrets() {
-    const wire::FolderSecrets& secrets = secrets_.read(gateway_.revoked().names);
+    const wire::FolderSecrets& secrets = secrets_.read(gateway_.revoked().names, gateway_.directory());
     figures_.expiries.clear();
     for (const wire::Certificate& certificate : secrets.certificates) {
         UtcTime& first = figures_.expiries.try_emplace(certificate.holder, certificate.expires).first->second;

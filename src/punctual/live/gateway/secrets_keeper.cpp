@@ -1,5 +1,6 @@
 #include "punctual/live/gateway/secrets_keeper.hpp"
 
+#include "punctual/core/lineage.hpp"
 #include "punctual/gateway/revocations.hpp"
 #include "punctual/live/provisioning/generations.hpp"
 #include "punctual/live/provisioning/key_files.hpp"
@@ -19,8 +20,9 @@ SecretsKeeper::SecretsKeeper(Path folder, const Key& founding, std::shared_ptr<n
     credential_->retire_before(read_oldest_authority(folder_));
 }
 
-const wire::FolderSecrets& SecretsKeeper::read(const std::vector<std::string>& revoked) {
+const wire::FolderSecrets& SecretsKeeper::read(const std::vector<std::string>& revoked, const Directory& lists) {
     const auto is_revoked = [&](const net::Identity& holder) {
+        if (holder.rights == net::Rights::gateway) return holder.returns < departures_of(lists, holder.address);
         const bool is_client = holder.rights == net::Rights::reader || holder.may_command();
         return is_client && std::ranges::count(revoked, revoked_name(holder.name)) > 0;
     };

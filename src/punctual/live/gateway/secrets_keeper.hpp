@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "punctual/core/directory.hpp"
 #include "punctual/live/provisioning/state_folder.hpp"
 #include "punctual/net/credential_file.hpp"
 #include "punctual/wire/renewal.hpp"
@@ -16,8 +17,8 @@ public:
     /// Make it before the credential is used: it takes away the authorities that the folder knows to be retired.
     SecretsKeeper(Path folder, const Key& founding, std::shared_ptr<net::CredentialFile> credential);
 
-    /// It leaves out the `revoked` clients, whose links last until they have been told why they are turned away.
-    const wire::FolderSecrets& read(const std::vector<std::string>& revoked = {});
+    /// It leaves out the `revoked` clients, and the gateways that have left the `lists`. Both may keep calling.
+    const wire::FolderSecrets& read(const std::vector<std::string>& revoked = {}, const Directory& lists = {});
     /// As of the last `read`.
     [[nodiscard]] const std::string& warning() const { return secrets_.warning; }
     /// Writes what the last `read` lacked, on a thread, unless the last write is still under way.
