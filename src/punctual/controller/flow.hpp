@@ -12,7 +12,6 @@
 #include "punctual/controller/promise/stretches.hpp"
 #include "punctual/controller/promise/trial.hpp"
 #include "punctual/controller/promise/warnings.hpp"
-#include "punctual/controller/replay_filter.hpp"
 #include "punctual/controller/standby/escrow.hpp"
 #include "punctual/controller/standby/unknown_past.hpp"
 #include "punctual/controller/surroundings.hpp"
@@ -44,8 +43,6 @@ public:
     /// As `pardon`, for a change that mends no path. It does not lower the budget that readmission needs.
     void forget_relapses();
 
-    /// Evidence that does not pass it must not be given to the flow.
-    ReplayFilter& replays() { return replays_; }
     virtual void on_arrival(Address gateway, const Arrival& arrival) = 0;
     virtual void on_proof(const Proof& proof) = 0;
     virtual void on_checkpoint(const wire::Checkpoint& checkpoint) = 0;
@@ -230,7 +227,6 @@ private:
     std::uint64_t stamp_ = 0;
     std::optional<FlowSpec> wanted_;
     std::string change_waiting_;
-    ReplayFilter replays_;
     std::string change_refused_;
     Serial last_note_ = 0;
     Diagnosis diagnosis_;  ///< As it was announced.
