@@ -11,7 +11,8 @@ A model traced those ten, four seeds that were known, and six that failed later.
 | The flow barely fits. The first plan suits it, and a later one from as good a survey does not | 3100009, 3100255, 3100275, 3100558 | open |
 | A marked flow finds no room beside heavy ones | 830453, 3100262, 3200102, 3200155 | open |
 | [A fault during the survey](bugs/faults-in-the-survey-shape-every-plan.md) | 830154, 3100238, 1000033 | fixed, unless the device restarts |
-| Whole plans take 25 to 70 s to deliver, or keep replacing each other, in a deep or overloaded plant | 16, 24, 1000166 | open |
+| Whole plans take 25 s to deliver, or keep replacing each other, in a deep or overloaded plant | 16, 1000166 | open |
+| [A collapsed plan chokes the next](bugs/collapsed-plan-chokes-its-successor.md) | 24 | fixed |
 | [Network time changes its rate](bugs/network-time-changes-its-rate.md) | 3100194, 3100526 | devices follow sooner |
 | [Gateways keep the epoch and lose the plans](bugs/gateways-keep-the-epoch-and-lose-the-plans.md) | 3200080 | fixed |
 | [A new hop key shuts newcomers out](bugs/new-hop-key-shuts-newcomers-out.md) | 3100005 | fixed |

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "punctual/core/overloaded.hpp"
+#include "punctual/mesh/manage/choked.hpp"
 #include "punctual/mesh/manage/passing_losses.hpp"
 #include "punctual/wire/tagged.hpp"
 
@@ -510,6 +511,10 @@ void Coordinator::run(Instant now) {
     if (!knows_all) return;
     stored_survey_.recall(view_.deployment.layout().version != 0);
     if (!view_.deployment.layout().regions.empty()) stored_survey_.save_some();
+    if (is_choked(now, view_)) {
+        joining_.start_again(now);
+        return follow_epoch(now);
+    }
     if (keeps_survey(now)) acting_->dispatcher.review(now, reports_end);
 }
 

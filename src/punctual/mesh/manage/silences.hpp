@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "punctual/mesh/manage/parcel_contents.hpp"
 
@@ -11,8 +12,12 @@ namespace punctual::mesh {
 class Silences {
 public:
     void on_report(Instant now, Address node, const DeviceReport& report) {
+        using enum DeviceReport::Purpose;
         lost_.erase(node);
-        if (report.purpose != DeviceReport::Purpose::news) return;
+        const bool complains =
+            report.purpose == ask || report.purpose == plea || std::ranges::any_of(report.losses, &LinkLoss::is_used);
+        complains ? void(complaining_.insert(node)) : void(complaining_.erase(node));
+        if (report.purpose != news) return;
         std::erase_if(lost_, [&](const auto& entry) {
             return entry.second.by == node && std::ranges::count(report.losses, entry.first, &LinkLoss::neighbour) == 0;
         });
@@ -25,6 +30,8 @@ public:
         const auto loss = lost_.find(device);
         return loss != lost_.end() && now >= loss->second.at + time_to_restart;
     }
+    /// How many nodes last reported that they have no plan, or have lost one of its links.
+    [[nodiscard]] std::size_t complaints() const { return complaining_.size(); }
 
 private:
     struct Loss {
@@ -34,6 +41,7 @@ private:
     static constexpr Duration time_to_restart = 5s;
 
     std::map<Address, Loss> lost_;
+    std::set<Address> complaining_;
 };
 
 }  // namespace punctual::mesh
