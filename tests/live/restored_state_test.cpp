@@ -1,6 +1,8 @@
 // Provisioning from a state folder that has lost files, or has gone back.
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "punctual/client/device_setup.hpp"
 #include "punctual/host/boot_counter_file.hpp"
 #include "punctual/host/setup_file.hpp"
@@ -91,27 +93,56 @@ TEST_F(RestoredState, AtAnotherPathCatchesUpToo) {
     EXPECT_TRUE(revoked_clients({backup}).contains("dcs"));
 }
 
-TEST_F(RestoredState, TakesNothingFromARehearsalOnACopy) {
-    if (identity_of(state.root).born_s == 0) GTEST_SKIP() << "this file system keeps no times of birth";
-    const StateFolder original = state;
-    const StateFolder copy{scratch.path() / "copy"};
-    // A file system's clock is coarse.
-    while (fs::create_directory(copy.root) && identity_of(copy.root).born_ns == identity_of(original.root).born_ns)
-        fs::remove(copy.root);
-    fs::copy(original.root, copy.root, fs::copy_options::recursive);
-    state = copy;
-    add_valve("PV-202");
-    revoke_client(copy, "dcs");
-    keep_revoked_copy(copy);
-    record_keys(copy, PlantKeys{}.with_new_hop_key());
-    state = original;
-    for (const bool restored : {false, true}) {
-        if (restored) restore();
-        recall_renewals(original);
-        EXPECT_EQ(StateKeys(original).renewed.version, 0) << restored;
-        EXPECT_TRUE(revoked_clients(original).empty()) << restored;
-        EXPECT_EQ(known_numbering(original).directory.version, 1) << restored;
+/// Changes have been tried on a copy of the state folder.
+class AfterARehearsal : public RestoredState {
+protected:
+    void SetUp() override {
+        if (identity_of(state.root).born_s == 0) GTEST_SKIP() << "this file system keeps no times of birth";
+        const StateFolder original = state;
+        copy_to("copy");
+        add_valve("PV-202");
+        revoke_client(state, "dcs");
+        keep_revoked_copy(state);
+        record_keys(state, PlantKeys{}.with_new_hop_key());
+        state = original;
+        await_a_later_birth();
     }
+
+    /// A file system's clock is coarse.
+    void await_a_later_birth() const {
+        const auto birth = [probe = scratch.path() / "probe"] {
+            fs::remove(probe);
+            fs::create_directory(probe);
+            return identity_of(probe).born_ns;
+        };
+        for (const std::uint64_t first = birth(); birth() == first;) std::this_thread::yield();
+    }
+    void copy_to(const std::string& name) {
+        await_a_later_birth();
+        fs::copy(state.root, scratch.path() / name, fs::copy_options::recursive);
+        state.root = scratch.path() / name;
+    }
+    void expect_unchanged() const {
+        recall_renewals(state);
+        EXPECT_EQ(StateKeys(state).renewed.version, 0);
+        EXPECT_TRUE(revoked_clients(state).empty());
+        EXPECT_EQ(known_numbering(state).directory.version, 1);
+    }
+};
+
+TEST_F(AfterARehearsal, TheOriginalTakesNothingFromItEvenIfItIsThenRestoredOrMoved) {
+    expect_unchanged();
+    restore();
+    expect_unchanged();
+    copy_to("new disk");
+    expect_unchanged();
+}
+
+// It looks like a plant that has moved, and whose backup is put in the old place.
+TEST_F(AfterARehearsal, KnownIssueABackupTakesItsKeysIfTheOriginalHasNotBeenUsedSince) {
+    restore();
+    recall_renewals(state);
+    expect_known_issue(StateKeys(state).renewed.version > 0, {.right = false, .at_worst = true});
 }
 
 TEST_F(RestoredState, CatchesUpWithItsGatewaysFolder) {

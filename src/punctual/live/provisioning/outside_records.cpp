@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "punctual/air/mixing.hpp"
 #include "punctual/host/setup_file.hpp"
@@ -52,13 +53,22 @@ std::vector<std::string> review_places(const StateFolder& state) {
     Place own = before.value_or(Place{born_ns});
     own.born_ns = std::min(own.born_ns, born_ns);
     std::vector<std::string> followed;
+    std::set<std::string> copies(own.copies.begin(), own.copies.end());
     std::error_code none_yet;
     for (const Path& file : fs::directory_iterator(*places, none_yet)) {
         const std::string name = file.filename();
         if (file == own_file || std::ranges::count(own.copies, name) > 0) continue;
-        const bool is_younger = born_ns != 0 && read_place(file).value_or(Place{}).born_ns > born_ns;
-        (is_younger ? own.copies : followed).push_back(name);
+        const Place other = read_place(file).value_or(Place{});
+        if (born_ns != 0 && other.born_ns > born_ns) {
+            copies.insert(name);
+        } else {
+            followed.push_back(name);
+            copies.insert(other.copies.begin(), other.copies.end());
+        }
     }
+    std::erase_if(followed, [&](const std::string& name) { return copies.contains(name); });
+    own.copies.assign(copies.begin(), copies.end());
+    std::erase(own.copies, own_file.filename());
     if (own != before) write_place(own_file, own);
     return followed;
 }
