@@ -3,6 +3,7 @@
 
 #include "mesh/fakes.hpp"
 #include "punctual/mesh/ends/sink.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -54,6 +55,36 @@ TEST_F(RecordedHeartbeat, ATrueOneFitsAtTheFirstGuessHoweverMuchTheHopsHaveAgedI
             ASSERT_TRUE(sink.on_message(sent, aged));
         }
     }
+}
+
+class RecordedReading : public RecordedHeartbeat {
+protected:
+    bool passes_for_new(Instant now, Kind kind, Serial serial) {
+        const FlowSpec& flow = kind == Kind::receipt ? valve_flow : sensor_flow;
+        sink.set_directory(directory_of({sensor_flow, valve_flow}));
+        return sink.on_message(now, make_message(kind, flow, serial, numbered(1), now + life_of(kind, flow),
+                                                 MessageKey(keys_of(device_address).device)));
+    }
+};
+
+TEST_F(RecordedReading, IsNoSignOfLifeEitherAndNorIsAReceipt) {
+    for (const Kind kind : {Kind::reading, Kind::receipt}) ASSERT_TRUE(passes_for_new(start, kind, 20));
+    for (const Kind kind : {Kind::reading, Kind::late_reading, Kind::receipt}) {
+        for (const Serial serial : {19, 20}) EXPECT_FALSE(passes_for_new(start + 1s, kind, serial));
+    }
+}
+
+TEST_F(RecordedReading, IsNotSuspectedOnceAHeartbeatHasShownThatTheSerialsHaveGoneBack) {
+    ASSERT_TRUE(passes_for_new(start, Kind::reading, 20));
+    ASSERT_TRUE(sink.on_message(start + 1s, heartbeat(sensor_flow, start + 1s)));
+    EXPECT_TRUE(passes_for_new(start + 2s, Kind::reading, 7));
+}
+
+TEST_F(RecordedReading, KnownIssuePassesOnceAtAGatewayThatHasHadNoLaterOne) {
+    sink.learn_serial(sensor_flow.id, 32);
+    const bool passes = passes_for_new(start + 1h, Kind::reading, 20);
+    EXPECT_FALSE(passes_for_new(start + 2h, Kind::reading, 20));
+    expect_known_issue(passes, {.right = false, .at_worst = true});
 }
 
 }  // namespace

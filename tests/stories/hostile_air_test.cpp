@@ -4,6 +4,7 @@
 
 #include "punctual/mesh/join/join_frames.hpp"
 #include "stories/story.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual {
 namespace {
@@ -38,6 +39,17 @@ TEST_F(ShortFade, CostsNoReadingIfBareAcknowledgementsAreForged) {
 /// Every few seconds a node misses a frame with messages, whose sender takes another frame's acknowledgement.
 class AnothersAcknowledgement : public Story {
 protected:
+    double arrived_with(Duration period, Duration deadline) {
+        two_gateways();
+        const std::size_t relay = repeater(1, 0);
+        const FlowId sensor = flow(2, 0, {.period = period, .deadline = deadline, .q = 0.9});
+        senders = {relay, device_of(sensor)};
+        begin(103s);
+        end();
+        EXPECT_EQ(lost, 4);
+        return arrived(sensor, 29s, 100s);
+    }
+
     void on_hop(TrueTime now, RadioPlace place, Address /*to*/, const mesh::Message& message) override {
         if (now >= next && message.has_deadline() && place.device == senders[lost % senders.size()])
             unheard = trial.plant.directory.devices[place.device].address;
@@ -56,15 +68,10 @@ protected:
     std::size_t lost = 0;
 };
 
-TEST_F(AnothersAcknowledgement, CostsNoReadingThatHasTimeForTwoMoreFrames) {
-    two_gateways();
-    const std::size_t relay = repeater(1, 0);
-    const FlowId sensor = flow(2, 0, {.period = 100ms, .deadline = 1s, .q = 0.9});
-    senders = {relay, device_of(sensor)};
-    begin(103s);
-    end();
-    ASSERT_EQ(lost, 4);
-    EXPECT_EQ(arrived(sensor, 29s, 100s), 1);
+TEST_F(AnothersAcknowledgement, CostsNoReadingThatHasTimeForTwoMoreFrames) { EXPECT_EQ(arrived_with(100ms, 1s), 1); }
+
+TEST_F(AnothersAcknowledgement, LimitCostsAReadingThatHasNoSuchTime) {
+    expect_known_issue(arrived_with(1s, 120ms), {.right = testing::Eq(1), .at_worst = testing::Ge(0.9)});
 }
 
 /// A revoked device still has the join key. It makes up an epoch, and offers it in the name of a gateway.

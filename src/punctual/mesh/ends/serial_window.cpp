@@ -1,5 +1,7 @@
 #include "punctual/mesh/ends/serial_window.hpp"
 
+#include "punctual/mesh/frame/occasions.hpp"
+
 namespace punctual::mesh {
 namespace {
 
@@ -11,6 +13,19 @@ constexpr Serial most_misdated = 4;
 void SerialWindow::learn(Serial serial) {
     if (serial > latest_ + tries_a_message * serial_block) left_ = latest_;
     latest_ = std::max(latest_, serial);
+}
+
+void SerialWindow::on_heard(Serial serial, Instant sent) {
+    heard_ = {serial, sent};
+    // A proof's seal covers its time, so it may show that the serials have gone back.
+    if (serial < next_to_come_ && sent > highest_came_at_ + Occasions::most_gain) next_to_come_ = serial;
+}
+
+bool SerialWindow::can_be_from(Instant now, Serial serial, Instant sent) {
+    if (serial < next_to_come_) return sent <= highest_came_at_;
+    next_to_come_ = serial + 1;
+    highest_came_at_ = now;
+    return true;
 }
 
 std::optional<Serial> SerialWindow::find(const Message& message, const Contents& contents, const FlowSpec& flow,

@@ -21,7 +21,10 @@ public:
     [[nodiscard]] Serial latest() const { return latest_; }
     void learn(Serial serial);
     /// This gateway has itself taken a message.
-    void on_heard(Serial serial, Instant sent) { heard_ = {serial, sent}; }
+    void on_heard(Serial serial, Instant sent);
+    /// Whether a reading or receipt can be as young as it is said to be. Serials rise, so none was sent after one with
+    /// the same or a higher serial had come. A relay could else play a dead device's again, as signs of life.
+    bool can_be_from(Instant now, Serial serial, Instant sent);
     void on_reading(bool taken) { astray_ = !taken; }
 
     /// The whole serial of a message that goes up, if it is acceptable.
@@ -43,6 +46,8 @@ private:
     Serial latest_ = 0;
     Serial left_ = 0;  ///< The latest, before it last leapt out of the window.
     std::optional<Heard> heard_;
+    Serial next_to_come_ = 0;  ///< After the highest reading or receipt.
+    Instant highest_came_at_;
     bool astray_ = false;
 };
 

@@ -298,6 +298,7 @@ bool Sink::take_payload(Instant now, const FlowSpec& spec, const Message& messag
     if (!belongs_to(message, spec)) return false;
     const Instant sent = sent_after(now, spec, message);
     const std::optional<Serial> serial = serial_of(now, spec, message, contents);
+    if (serial && !windows_[number(message.flow)].can_be_from(now, *serial, sent)) return false;
     const bool believed = believe(flows_[number(message.flow)]->payloads, message.flow, contents, serial, sent);
     windows_[number(message.flow)].on_reading(believed);
     if (!believed) return false;

@@ -21,6 +21,11 @@ void Caller::probe(Instant now, Address neighbour, Channel home, Channel answer_
     call_->answer_on = answer_on;
 }
 
+void Caller::call_elsewhere(Instant now, Address neighbour, Channel channel) {
+    call(now, neighbour, channel);
+    call_->is_elsewhere = true;
+}
+
 void Caller::sweep(Instant now, int times) {
     channels_left_ = times * state_.hardware.channels.size();
     place_ = state_.random.below(state_.hardware.channels.size());
@@ -53,7 +58,7 @@ void Caller::on_transmit_done(Instant now, std::size_t /*radio*/, const Transmit
         for (NeighbourTable& table : state_.tables) table.expect(call_->to, *call_->answer_on);
     }
     if (result.outcome == TransmitResult::Outcome::no_ack) {
-        state_.tables.front().on_silence(call_->to);
+        if (!call_->is_elsewhere) state_.tables.front().on_silence(call_->to);
         call_->ends_at = now + 2 * state_.timing.frame_time(most_beacon_bytes);
     }
     if (result.transmissions > 0) return;

@@ -16,6 +16,8 @@ public:
     void call(Instant now, Address neighbour, Channel channel, bool in_window = false);
     /// A call whose answer is to come on another channel. If the call is acknowledged, the answer counts as due.
     void probe(Instant now, Address neighbour, Channel home, Channel answer_on);
+    /// A call on a channel of another epoch. If it fails, that says nothing of the link.
+    void call_elsewhere(Instant now, Address neighbour, Channel channel);
     void sweep(Instant now, int times = 1);
     /// Ends a sweep, and the wait for answers.
     void stop();
@@ -42,6 +44,7 @@ private:
         int times_busy = 0;
         bool is_ordered = false;
         bool is_answered = false;
+        bool is_elsewhere = false;
         std::optional<Channel> answer_on;
     };
 

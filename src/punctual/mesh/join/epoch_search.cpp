@@ -24,8 +24,10 @@ constexpr int stranded_check_gap = 4;
 constexpr int least_sweep_gap = 15;
 /// In cycles: a searcher that is not calling stays this long on a channel.
 constexpr int resting_stay = 16;
-/// In cycles, between calls to the parent in the epoch that a device has left. The gap doubles once.
-constexpr int home_call_gap = 15;
+/// In cycles, between calls to the parent in the epoch that a device has left.
+constexpr int home_call_gap = 25;
+/// After so many the gap doubles, up to 7 s. Few fades last longer.
+constexpr int quick_home_calls = 6;
 /// By then the old time has drifted too far to say where that parent listens. Its beacons still bring the device back.
 constexpr Duration home_call_life = 10min;
 
@@ -147,7 +149,7 @@ void EpochSearch::remember_home(Instant now) {
     const JoinState::Synced& synced = *state_.synced;
     const Neighbour* known = state_.tables.front().find(*parent);
     const std::size_t radios = known != nullptr && known->gateway ? known->gateway->count : 1;
-    Backoff calls(scaled(home_call_gap * state_.timing.cycle(), state_.caution()), 1);
+    Backoff calls(scaled(home_call_gap * state_.timing.cycle(), state_.caution()), 3, quick_home_calls);
     calls.take(now, state_.random);
     home_ = {synced.epoch, synced.timetable, synced.clock.mapping, *parent, radios, calls, now + home_call_life};
 }
@@ -157,8 +159,8 @@ Instant EpochSearch::call_home(Instant now) {
     if (!home_ || now > home_->until || candidate_ || !caller_.is_free()) return never;
     if (home_->calls.take(now, state_.random)) {
         const RadioId radio{home_->parent, static_cast<std::uint8_t>(home_->calls.tries() % home_->radios)};
-        caller_.call(now, radio.node,
-                     home_->timetable.home(radio, home_->radios, home_->mapping.to_network(now)).channel);
+        caller_.call_elsewhere(now, radio.node,
+                               home_->timetable.home(radio, home_->radios, home_->mapping.to_network(now)).channel);
     }
     return home_->calls.until();
 }
