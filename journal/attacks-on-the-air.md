@@ -30,7 +30,7 @@ or forge it. The sender learns more only from a later exchange, and a message wi
 A step is 550 ms, since three must span a proof's life and the error of both clocks. Network time still gives no message more time: it only refuses some.
 A thief who is a valve's only neighbour also sets its time. So a device whose network time falls 0.4 s behind its own crystal drops its plan and draws a new challenge, as after a restart.
 
-**What is left, and why.** A holder of the present hop key can add up to 0.6 s to a command or proof, and 0.4 s more if it sets the valve's time. It can hold back a reading that nobody has had, for as long as the serial stays acceptable.
+**What is left, and why.** A holder of the present hop key can add up to 0.6 s to a command or proof, and 0.4 s more if it sets the valve's time. It can make a reading late at a gateway that has had no later one, for as long as the serial stays acceptable.
 Take two runs. In one, a relay delays everything downwards by *x*, beacons too. In the other it delays everything upwards by *x*, and the device's clock began *x* apart. Clocks start at random, so both ends see the same in both runs,
 though commands are *x* older in the first. An end that trusts no relay must therefore charge each message a whole round trip. No design avoids that, and with it a flow would need about twice its path's delay as D.
 That would refuse the far valves that the product is for. A coarse step for readings is possible, and was not built: brief readings have no spare bits to choose it with.
@@ -51,7 +51,3 @@ At first those calls counted against the link when they failed, as they must onc
 
 Keys, deadlines, meanings and steps each multiplied a forger's chances, and only merged tags had a limit. One ration now covers them all: others than the likeliest are tried only while wrong guesses come no faster than
 a radio full of forgeries would bring them anyway. Not merging during a renewal was the first idea. It would have cost air, and mended only one of the four.
-
-## Cost
-
-SCORE

@@ -1,9 +1,9 @@
-# A stolen device keeps the hop keys, and bare acknowledgements have none (open)
+# A stolen device keeps the join key (open)
 
 Known since the design, and shown by a model. [The manual](../../docs/security.md#attacks-on-the-air) has the effects.
 
-**Cause.** All nodes share the hop keys, and a message's age is vouched for only by its hop. A bare acknowledgement has 5 bytes and no tag.
+**Cause.** All nodes share the join key, and it comes in their files. It lets its holder disturb devices that have no working plan.
 
-**Not built.** Keys for each link, or a way to change them, are a new protocol, and would still not stop a relay that is not yet revoked from lying about an age. A tag on every acknowledgement costs air time that bare ones were brought in to save.
+**Not built.** A new one would need a new file for every device at each revocation. [Signed epochs](../attacks-on-the-air.md#forged-epochs) would make it worth less.
 
-**Tests.** `Commands.KnownIssueAreHandedOverLate*` and `ShortFade.KnownIssue*`. The second has a twin without the forgery, which loses nothing. `RevokedDevice.KnownIssue*` shows that a revocation leaves the hop keys as they were.
+**Test.** `RevokedDevice.KnownIssueStillHoldsTheJoinKey`.
