@@ -33,8 +33,7 @@ struct LateStates : testing::Test, Bench {
     }
 };
 
-// The reading that is sent as the loss begins is known to be lost only after its deadline.
-TEST_F(LateStates, KnownIssueASensorThatIsHeardButLosesEveryReadingIsMarkedUpToItsDeadlineLate) {
+TEST_F(LateStates, ASensorThatIsHeardButLosesEveryReadingIsMarkedWithinTwoSeconds) {
     FlowSpec& spec = spec_of(level);
     spec.period = spec.min_period = 400ms;
     spec.q = 0.8;
@@ -45,7 +44,20 @@ TEST_F(LateStates, KnownIssueASensorThatIsHeardButLosesEveryReadingIsMarkedUpToI
         if (i % 8 == 0) sample(level, std::nullopt);
         if (i % 24 == 23) prove(level);
     });
-    expect_known_issue(to_ms(took), {.right = Le(2000), .at_worst = Le(2000 + to_ms(spec.deadline))});
+    EXPECT_LE(took, 2s);
+}
+
+TEST_F(LateStates, ReadingsThatSuddenlyTakeMostOfALongDeadlineAreNotTakenForLost) {
+    FlowSpec& spec = spec_of(level);
+    spec.period = spec.min_period = 400ms;
+    spec.deadline = 3s;
+    const Seat& seat = add({level});
+    repeat(300, spec.period, [&](int i) {
+        sample(level, i < 200 ? 10ms : 2800ms);
+        prove(level);
+    });
+    EXPECT_EQ(seat.state(level), FlowState::admitted);
+    EXPECT_THAT(seat.marks(level), testing::IsEmpty());
 }
 
 TEST_F(LateStates, ASlowValveThatLosesEveryCommandStaysOutUntilOneIsConfirmed) {

@@ -29,6 +29,8 @@ constexpr std::size_t most_doublings = 10;
 constexpr std::size_t rows_at_once = 8;
 // A cell that has not found another gateway by then needs a second or two more.
 constexpr Duration quick_failover = 250ms;
+// A flow that is faster sends five readings in 2 s, and to lose them all is no bad luck.
+constexpr Duration pace_of_five = notice / 4;
 constexpr Serial remembered_serials = 64;
 // Few paths have two dozen hops, and on average each rounds by half of the most that it can.
 constexpr int overstated_rounding = 3;
@@ -318,6 +320,7 @@ void ReadingFlow::hand_over(const Arrival& arrival) {
     losses_running_ = 0;
     if (queued_ > 0 && queued_ < window_messages) ++queued_;
     follow_pace(arrival.sent_after, 1, arrival.serial);
+    first_unmet_ = {arrival.serial + 1, arrival.sent_after + pace().present()};
     count_on_time(arrival.sent_after, delay);
     if (admission().admitted()) silence().add_on_time(sent, spec());
     const bool promised = sent.latest >= admission().admitted_from() && sent.earliest <= admission().admitted_until();
@@ -402,6 +405,7 @@ void ReadingFlow::advance(Serial next, Instant sent_after) {
     handed_over_ = step < remembered_serials ? handed_over_ << step : 0;
     next_ = next;
     settled_until_ = std::max(settled_until_, sent_after);
+    if (next == first_unmet_.serial) first_unmet_.sent_after = std::max(first_unmet_.sent_after, sent_after);
     succession_.on_settled(next, sent_after);
 }
 
@@ -455,8 +459,23 @@ bool ReadingFlow::overdue() const {
     return around().now > pace().expected(3) + std::min(spec().deadline, slow_reading);
 }
 
+bool ReadingFlow::loses_all(Lookout& lookout) const {
+    if (!next_ || !waiting_.empty() || pace().last() >= pace_of_five || first_unmet_.sent_after == never) return false;
+    const Serial offered = std::max(*next_, first_offered_ ? first_offered_->next_serial : 0);
+    const Serial third = first_unmet_.serial + 2;
+    if (offered <= third || offered / serial_block != first_unmet_.serial / serial_block) return false;
+    // Two must have missed for certain. The later ones that were offered show how early the second was sent.
+    if (first_offered_ && *next_ < third) {
+        const Instant second_sent = first_offered_->came - static_cast<std::int64_t>(offered - third) * fastest_pace();
+        if (!lookout.passed(second_sent + longest_wait(spec()))) return false;
+    }
+    const Instant first_miss = std::max(first_unmet_.sent_after, admission().admitted_from());
+    return lookout.passed(mark_due(first_miss, around().config.lateness));
+}
+
 // Readings that don't come may never have been sent, as when an alarm ends. But not if their gateway is lost too.
 bool ReadingFlow::presumed_lost(Lookout& lookout, std::int64_t messages) const {
+    if (loses_all(lookout)) return true;
     // A slower flow can afford to wait for its lease, and may have found another gateway by then.
     const bool costly = pace().last() * budget() <= 4 * notice;
     return costly && gateway_ && lookout.passed(pace().expected(messages) + std::max(patience(), quick_failover)) &&

@@ -96,6 +96,8 @@ private:
     [[nodiscard]] bool is_lost(Address gateway) const;
     /// Whether its latest word, since its last reading, left none missing and came through a gateway that works.
     [[nodiscard]] bool has_left_quietly() const;
+    /// Whether a fast sensor that is heard has had no reading on time for so long that its mark is due.
+    bool loses_all(Lookout& lookout) const;
     void wait_for_earlier(const Arrival& arrival);
     /// Whether every reading that was offered has come, or can no longer.
     bool is_settled(const Offered& offered, Lookout& lookout) const;
@@ -113,6 +115,11 @@ private:
     /// No reading from `next_` on was sent before this.
     Instant settled_until_ = long_ago;
     Instant last_arrived_ = long_ago;  ///< When the last settled reading that arrived was sent, at the earliest.
+    /// The reading after the last that was on time, and the earliest that it can have been sent at the flow's pace.
+    struct {
+        Serial serial = 0;
+        Instant sent_after = never;
+    } first_unmet_;
     bool last_came_too_soon_ = false;
     /// Bit i: the reading `next_` - 1 - i was handed over. It only tells one kind of drop from another.
     std::uint64_t handed_over_ = 0;
