@@ -68,6 +68,23 @@ TEST_F(WiredFaults, ASensorWhoseLastReadingWaitedTooLongForASecondDiskStaysOut) 
     EXPECT_EQ(seat.state(level), FlowState::admitted);
 }
 
+TEST_F(WiredFaults, ASlowSensorIsMarkedAsSoonAsNoTwoDisksAreFastEnough) {
+    Seat& seat = add({level});
+    admit(seat, level);
+    gateways[1].disk = {.sync = 90ms, .least_sync = 400ms};
+    heartbeats(2s);
+    EXPECT_EQ(seat.state(level), FlowState::admitted);
+    gateways[2].disk = gateways[1].disk;
+    run_for(300ms);
+    ASSERT_EQ(seat.marks(level).size(), 1);
+    EXPECT_EQ(seat.marks(level)[0].cause, Cause::slow_disk);
+    heartbeats(30s);
+    EXPECT_EQ(seat.controller.status(level).cause, Cause::slow_disk);
+    gateways[2].disk.least_sync = 1ms;
+    heartbeats(3s);
+    EXPECT_EQ(seat.state(level), FlowState::admitted);
+}
+
 TEST_F(WiredFaults, HeartbeatsThroughAGatewayThatCanStoreNothingKeepNoFlowAdmitted) {
     Seat& seat = add({level});
     admit(seat, level);

@@ -24,6 +24,22 @@ TEST(Replication, AReadingWaitsForASecondDisk) {
     EXPECT_EQ(cluster.handovers[0].disks, 2);
 }
 
+TEST(Replication, PulsesTellASlowDiskFromOneStall) {
+    Cluster cluster(3);
+    cluster[1].sync_time = cluster[2].sync_time = 400ms;
+    cluster.hear(0);
+    cluster.run_for(100ms);
+    cluster[2].sync_time = 1ms;
+    for (int beat = 0; beat < 9; ++beat) {
+        cluster.run_for(beat_period);
+        EXPECT_LT(cluster.pulses[2].disk.least_sync, 10ms);
+    }
+    EXPECT_GE(cluster.pulses[1].disk.least_sync, 300ms);
+    cluster[1].sync_time = 1ms;
+    cluster.run_for(2s);
+    EXPECT_LT(cluster.pulses[1].disk.least_sync, 10ms);
+}
+
 TEST(Replication, TheSampleTimeIsBoundedOnTheControllersClock) {
     Cluster cluster(3);
     cluster.run_with_readings(1s, 10ms);

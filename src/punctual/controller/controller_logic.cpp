@@ -344,6 +344,7 @@ void Controller::Logic::beat() {
     reader_.ask_again();
     watch_gateways();
     review_gateways();
+    if (around.wired_delays.beat(around.now, around.gateways)) flows.review_all();
     const auto answering = std::ranges::count_if(around.gateways.all(),
                                                  [&](const GatewayLink& link) { return link.answering(around.now); });
     // Gateways that only this controller has missed, in a stall or a break of its own, bring no new paths.

@@ -17,6 +17,7 @@
 #include "punctual/controller/promise/silence_watch.hpp"
 #include "punctual/controller/standby/bids.hpp"
 #include "punctual/controller/standby/others.hpp"
+#include "punctual/controller/wired_delays.hpp"
 
 namespace punctual::control {
 
@@ -72,6 +73,7 @@ struct Surroundings {
     bool stands_by = config.role == ControllerRole::standby;
     Roster roster;
     GatewayWatch gateway_states;
+    WiredDelays wired_delays;
     Outages outages;
     StatusFeed feed;
     Others others;
@@ -123,6 +125,10 @@ struct Surroundings {
     [[nodiscard]] const GatewayLink* too_far_gateway(const FlowSpec& flow, std::optional<Address> way_down) const {
         const GatewayLink* link = way_down ? gateways.find(*way_down) : gateway_of(flow.device);
         return link != nullptr && link->lag.least(flow.direction) > flow.deadline ? link : nullptr;
+    }
+    /// Whether the disks are enough to make every reading or receipt of the flow late.
+    [[nodiscard]] bool disks_are_too_slow(const FlowSpec& flow) const {
+        return wired_delays.second_disk() > flow.deadline + (flow.direction == Direction::down ? receipt_wait : 0s);
     }
     [[nodiscard]] bool observer() const { return config.role == ControllerRole::observer; }
     /// The gateways', by which history is dated.

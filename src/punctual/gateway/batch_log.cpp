@@ -242,7 +242,7 @@ void BatchLog::start_write(Instant now, StoreWrite write) {
 }
 
 void BatchLog::on_written(Instant now, const std::optional<std::string>& error) {
-    last_write_took_ = now - writing_since_.value();
+    write_before_took_ = std::exchange(last_write_took_, now - writing_since_.value());
     mean_write_ += (last_write_took_ - mean_write_) / 8;
     last_write_ended_ = now;
     writing_since_.reset();
@@ -309,9 +309,9 @@ void BatchLog::tick(Instant now, UtcTime utc, std::optional<Duration> error) {
     if (writing_since_) return;
     plan_trim();
     // Peers send nothing to a disk that is slow or has failed, so it has to find out by itself that it is well again.
-    if (health(now) != wire::DiskHealth::good && now - last_write_ended_ >= probe_period && next_.bytes.empty()) {
-        next_.bytes = blank_record();
-    }
+    // After the first slow sync, controllers need to know at once whether that was only a stall.
+    const bool is_due = now - last_write_ended_ >= probe_period || (!error_ && write_before_took_ <= slow_sync);
+    if (health(now) != wire::DiskHealth::good && is_due && next_.bytes.empty()) next_.bytes = blank_record();
 }
 
 void BatchLog::learn(const wire::Misdated& news) {
@@ -495,6 +495,10 @@ std::optional<UtcTime> BatchLog::newest_time(UtcTime no_later) const {
 Duration BatchLog::sync_time(Instant now) const {
     const Duration under_way = writing_since_ ? now - *writing_since_ : 0us;
     return under_way > slow_sync ? std::max(under_way, mean_write_) : mean_write_;
+}
+
+Duration BatchLog::least_sync_time(Instant now) const {
+    return std::min(last_write_took_, std::max(write_before_took_, now - writing_since_.value_or(now)));
 }
 
 wire::DiskHealth BatchLog::health_as_keeper(Instant now) const {

@@ -121,6 +121,8 @@ public:
     [[nodiscard]] wire::DiskHealth health_as_keeper(Instant now) const;
     /// The mean of the last few syncs, or the age of one under way that has stalled.
     [[nodiscard]] Duration sync_time(Instant now) const;
+    /// The shorter of the last two syncs. One that is under way counts once it raises that.
+    [[nodiscard]] Duration least_sync_time(Instant now) const;
     [[nodiscard]] const std::optional<std::string>& error() const { return error_; }
 
 private:
@@ -200,6 +202,7 @@ private:
     std::optional<Instant> writing_since_;
     Instant last_write_ended_;
     Duration last_write_took_{};
+    Duration write_before_took_{};
     Duration mean_write_{};
     std::optional<std::string> error_;
 

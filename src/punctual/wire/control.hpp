@@ -30,10 +30,11 @@ struct Hello {
 
 /// How a gateway's own disk is doing.
 struct DiskReport {
-    Duration sync{};    ///< What a sync has lately taken.
-    std::string error;  ///< Why the last write failed, if it did.
-    Duration wait{};    ///< What its readings have lately taken to get onto two disks, its own or others'.
-    static auto fields(auto& self) { return std::tie(self.sync, self.error, self.wait); }
+    Duration sync{};        ///< What a sync has lately taken.
+    std::string error;      ///< Why the last write failed, if it did.
+    Duration wait{};        ///< What its readings have lately taken to get onto two disks, its own or others'.
+    Duration least_sync{};  ///< The shorter of its last two syncs, which one stall does not raise.
+    static auto fields(auto& self) { return std::tie(self.sync, self.error, self.wait, self.least_sync); }
 };
 
 /// The time of day by which a gateway dates rows has leapt, forward or back.
@@ -54,7 +55,7 @@ struct Pulse {
     std::vector<std::uint64_t> stopped;
     std::uint32_t load = 0;         ///< The readings and receipts that it has lately heard each second.
     std::optional<StoreMark> mark;  ///< Of its store, once it has checked the one in the `Hello`.
-    Duration running_for{};         ///< Since the plant last had no gateway running, as far as this one knows.
+    Duration running_for{};         ///< Since the plant last had no gateway or sensor running, as far as is known.
     /// The time of day by which it dates rows, once it has a peer's clock to compare. Most clocks are within the error.
     std::optional<UtcTime> date;
     Duration date_error{};

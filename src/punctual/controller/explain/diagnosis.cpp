@@ -29,7 +29,7 @@ Duration disk_wait(const GatewayLink& own, const Surroundings& around) {
         if (link.prompt(around.now) && link.disk.error.empty()) syncs.push_back(link.disk.sync);
     }
     std::ranges::sort(syncs);
-    return syncs.size() < 2 ? own.disk.wait : std::max(own.disk.wait, syncs[1]);
+    return syncs.size() < 2 ? own.disk.wait : std::max({own.disk.wait, syncs[1], around.wired_delays.second_disk()});
 }
 
 std::optional<Address> slow_disk_behind(Cause cause, const FlowSpec& spec, const Surroundings& around) {

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "punctual/controller/gateway_links.hpp"
+
+namespace punctual::control {
+
+/// Follows the delays of the gateways' disks and wires, which can make a flow's messages late before it has sent any.
+class WiredDelays {
+public:
+    /// Call it at each beat. Returns true if the longest delay has changed so much that the flows need a review.
+    bool beat(Instant now, const GatewayLinks& gateways) {
+        std::vector<Duration> syncs;
+        Duration longest_wire{};
+        for (const GatewayLink& link : gateways.all()) {
+            if (!link.prompt(now)) continue;
+            if (link.disk.error.empty()) syncs.push_back(link.disk.least_sync);
+            longest_wire = std::max({longest_wire, link.lag.least(Direction::up), link.lag.least(Direction::down)});
+        }
+        std::ranges::sort(syncs);
+        second_disk_ = syncs.size() < 2 ? 0us : syncs[1];
+        const Duration longest = longest_wire + second_disk_;
+        if (std::chrono::abs(longest - reviewed_) < least_change + reviewed_ / 8) return false;
+        reviewed_ = longest;
+        return true;
+    }
+
+    /// The least that a reading or receipt waits for two disks.
+    [[nodiscard]] Duration second_disk() const { return second_disk_; }
+
+private:
+    /// Sound disks and wires waver by less.
+    static constexpr Duration least_change = 20ms;
+
+    Duration second_disk_{};
+    Duration reviewed_{};
+};
+
+}  // namespace punctual::control
