@@ -2,8 +2,10 @@
 import json
 import os
 import re
+import select
 import signal
 import time
+from pathlib import Path
 
 from live_plant import DEVICES, FLOWS, ServingTest, eventually
 
@@ -49,3 +51,17 @@ class Trials(ServingTest):
         self.punctual("apply", self.plant, "--watch", "6")
         folder = (self.state / "removed/GW-3.1").rename(self.state / "gateways/GW-3")
         eventually(lambda: self.punctual("apply", self.plant) and not folder.exists())
+
+    def test_an_apply_that_is_cancelled_while_it_waits_for_another_changes_nothing(self) -> None:
+        self.run_plant()
+        (self.plant / "flows.csv").write_text(FLOWS.replace("PT-1,up,200", "PT-1,up,100"))
+        first = self.start("apply", self.plant, "--watch", "6")
+        eventually((self.state / "apply.trial").exists)
+        (self.plant / "devices.csv").write_text(DEVICES.replace("GW-3,gateway,0,10", "GW-3,gateway,0,11"))
+        second = self.start("apply", self.plant)
+        copy = os.pidfd_open(int(eventually(Path(f"/proc/{second.pid}/task/{second.pid}/children").read_text)))
+        self.addCleanup(os.close, copy)
+        second.kill()
+        self.finish(first)
+        self.assertTrue(select.select([copy], [], [], 60)[0])
+        self.assertIn("position", self.punctual("apply", self.plant, "--dry-run"))

@@ -244,6 +244,8 @@ Outcome Change::apply(Duration watch) {
 }
 
 void Change::settle() {
+    // Another `apply` may have had the lock first.
+    if (!is_unsettled(state_)) return;
     Directory lists = known_.directory;
     live::discount_open_trial(state_, lists);
     const std::set<std::string> wanted = gateway_names(wanted_);

@@ -13,9 +13,18 @@
 namespace punctual::change {
 namespace {
 
+constexpr int signature = SIGUSR1;
+
 pid_t fork_executor(const std::function<void()>& deed) {
     const pid_t parent = getpid();
+    // The copy keeps the signature blocked, so that it stays pending.
+    sigset_t signals;
+    sigset_t before;
+    sigemptyset(&signals);
+    sigaddset(&signals, signature);
+    pthread_sigmask(SIG_BLOCK, &signals, &before);
     const pid_t child = fork();
+    if (child != 0) pthread_sigmask(SIG_SETMASK, &before, nullptr);
     net::require_success(child >= 0, "cannot start a process");
     if (child > 0) return child;
     try {
@@ -24,7 +33,8 @@ pid_t fork_executor(const std::function<void()>& deed) {
         const net::Descriptor nowhere = net::open_file("/dev/null", O_RDWR);
         for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) dup2(nowhere.number(), stream);
         while (getppid() == parent) std::this_thread::sleep_for(50ms);
-        deed();
+        sigpending(&signals);
+        if (sigismember(&signals, signature) == 1) deed();
     } catch (const std::exception&) {
         _exit(EXIT_FAILURE);
     }
@@ -34,6 +44,8 @@ pid_t fork_executor(const std::function<void()>& deed) {
 }  // namespace
 
 LastWill::LastWill(const std::function<void()>& deed) : executor_(fork_executor(deed)) {}
+
+void LastWill::sign() const { kill(executor_, signature); }
 
 LastWill::~LastWill() {
     kill(executor_, SIGKILL);

@@ -105,12 +105,14 @@ public:
                                       from_seconds(wait_s_),
                                       say};
         const change::LastWill will([&] {
-            if (dry_run_ || !change::is_unsettled(state)) return;
+            if (!change::is_unsettled(state)) return;
             net::Loop loop;
             change::Change(loop, state, access.credential, plant, options).settle();
         });
         net::Loop loop;
         change::Change change(loop, state, access.credential, std::move(plant), options);
+        // Until it has the lock, whatever is unsettled belongs to another `apply`.
+        if (!dry_run_) will.sign();
         Lines differences;
         for (const Difference& difference : change.differences()) differences.push_back(to_text(difference));
         if (!change.changed_channels().empty()) differences.push_back(change.changed_channels());
