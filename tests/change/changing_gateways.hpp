@@ -15,11 +15,11 @@ inline constexpr Duration start = 25s;
 /// Twelve devices, and gateways 0 to 2 among them. A `spare` one is off, and on no list.
 class ChangingGateways : public Story {
 protected:
-    ChangingGateways() {
+    explicit ChangingGateways(bool has_a_third = true) {
         trial.standby = true;
         gateway(0, 0);
         gateway(1.5, 0);
-        gateway(0, 1.5);
+        has_a_third ? gateway(0, 1.5) : repeater(0, 1.5);
         for (int x = 0; x < 4; ++x) {
             for (int y = 0; y < 3; ++y)
                 flows.push_back(flow(0.5 * x, 0.25 + 0.5 * y, flows.size() % 4 == 3 ? command : reading));
@@ -52,15 +52,20 @@ protected:
         EXPECT_EQ(short_of_copies, 0) << apply->log;
     }
 
-    void expect_finished_with(const DeviceIndexes& gateways) {
+    void expect_finished_with(const DeviceIndexes& gateways) { EXPECT_EQ(losses_when_finished_with(gateways), 0); }
+
+    /// The most that any of them has on record as possible.
+    std::uint64_t losses_when_finished_with(const DeviceIndexes& gateways) {
+        std::uint64_t losses = 0;
         EXPECT_TRUE(apply->finished_at) << apply->log;
         EXPECT_EQ(gateway_names(apply->lists()).size(), gateways.size()) << apply->log;
         expect_two_copies_on(gateways);
         for (const std::size_t gateway : gateways) {
             const GatewayCounters& counters = run().simulation().gateway(gateway).gateway().counters();
             EXPECT_EQ(counters.trouble, "");
-            EXPECT_EQ(counters.possible_losses, 0);
+            losses = std::max<std::uint64_t>(losses, counters.possible_losses);
         }
+        return losses;
     }
 
     /// A leaver is switched off as soon as it is off the lists.
