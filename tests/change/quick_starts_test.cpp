@@ -1,6 +1,5 @@
 // A gateway that is stopped in order and is soon back, as under `punctual restart` or `systemctl restart`.
 #include "stories/story.hpp"
-#include "support/known_issue.hpp"
 
 namespace punctual {
 namespace {
@@ -36,9 +35,9 @@ protected:
     Duration until{};
 };
 
-TEST_F(QuickStart, KnownIssueAGatewayThatIsBackWithin200MsMayLoseItsCell) {
+TEST_F(QuickStart, AGatewayThatIsBackWithin200MsKeepsItsCell) {
     play(0.9, 180ms, 15);
-    expect_known_issue(marked(), {.right = testing::Eq(0), .at_worst = testing::Le(4)});
+    EXPECT_EQ(marked(), 0);
     for (const FlowId valve : valves) EXPECT_GE(arrived(valve, first_stop, until), 0.5);
 }
 

@@ -137,7 +137,10 @@ wire::Renewal Gateway::follow(wire::FolderSecrets secrets) { return logic_->wire
 
 std::optional<KeyProgress> Gateway::key_progress() const { return logic_->key_progress(); }
 
-void Gateway::close_disk(Instant now) { logic_->wired.close_disk(now); }
+void Gateway::close_disk(Instant now) {
+    logic_->root.begin_parting(now);
+    logic_->wired.close_disk(now);
+}
 
 bool Gateway::disk_closed() const { return logic_->wired.disk_closed(); }
 

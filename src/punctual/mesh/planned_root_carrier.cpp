@@ -65,6 +65,7 @@ public:
         disown_ways_down(now);
     }
 
+    void begin_parting(Instant now) override { coordinator_.begin_parting(now); }
     [[nodiscard]] Buffer save() const override {
         return tagged::encoded(
             SavedPlace{.joining = joining().save(), .data_plane = data().save(), .coordinator = coordinator_.save()});

@@ -203,6 +203,8 @@ wire::LinkPage Root::links(Instant now, const wire::LinksWanted& wanted) const {
 
 bool Root::idle() const { return logic_->carrier().idle(); }
 
+void Root::begin_parting(Instant now) { logic_->carrier().begin_parting(now); }
+
 MeshPlace Root::place() const { return {logic_->sink().latest_serials(), logic_->carrier().save()}; }
 
 bool Root::resume(Instant now, const MeshPlace& place) {

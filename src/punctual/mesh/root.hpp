@@ -98,6 +98,8 @@ public:
     [[nodiscard]] wire::LinkPage links(Instant now, const wire::LinksWanted& wanted) const;
     /// Whether it holds no command.
     [[nodiscard]] bool idle() const;
+    /// Tells the other gateways that this one is about to stop in order, so that they keep its cell for a restart.
+    void begin_parting(Instant now);
     [[nodiscard]] MeshPlace place() const;
     /// Takes the place of the last start, which must have let go of the radios. Call it before any event.
     /// False if another carrier or release has left it, and then nothing has changed.

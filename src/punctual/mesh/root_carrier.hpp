@@ -85,6 +85,7 @@ public:
     virtual void carry(Instant now, const Grant& grant) = 0;
     /// Whether it holds no command.
     [[nodiscard]] virtual bool idle() const = 0;
+    virtual void begin_parting(Instant now) = 0;
     /// Calls `on_route_down` for each valve for which that is due. `next_wakeup` must allow for it.
     virtual void report_ways_down(Instant now) = 0;
 

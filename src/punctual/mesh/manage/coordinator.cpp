@@ -18,6 +18,8 @@ constexpr Duration review_gap = 50ms;
 constexpr Duration status_gap = review_gap;
 /// Each 50 ms more costs a dead gateway's flows as much. Less would take a host that stalls for dead.
 constexpr Duration longest_silence = 4 * status_gap;
+/// A peer that has stopped in order may be away for the whole silence, and has this long to link again.
+constexpr Duration time_to_link = 100ms;
 /// A gateway that has just started gives its peers this long to link, and to tell it of a plan that is running.
 constexpr Duration time_to_learn = 1s;
 /// In a very deep plant, the far devices miss every survey.
@@ -349,6 +351,8 @@ void Coordinator::send_grant(Instant now, const Grant& grant) {
 }
 
 void Coordinator::on_peer_link(Instant now, Address gateway, bool up) {
+    const bool has_parted = !up && peers_.contains(gateway) && peers_.at(gateway).status.parting;
+    if (has_parted && ready_at_.contains(gateway)) ready_at_.at(gateway).second = now + time_to_link;
     if (ways_.via(gateway)) return void(peers_[gateway].is_linked = up);
     up ? void(peers_[gateway] = {.is_linked = true}) : void(peers_.erase(gateway));
     if (acting_) acting_->dispatcher.on_gateways(now);
@@ -429,7 +433,7 @@ void Coordinator::tell_status(Instant now) {
     if (has_long_been_deaf(now)) deaf_at_ = std::min(deaf_at_, now + time_to_hear);
     // Only two gateways together can plan.
     if (ready_at_.size() - ready_at_.count(view_.self) < 2) deaf_at_ = never;
-    Status own{.unheard = ways_.unheard(), .hears_devices = now < heard_at_ + longest_deafness};
+    Status own{.unheard = ways_.unheard(), .hears_devices = now < heard_at_ + longest_deafness, .parting = parting_};
     if (acting_) own.epoch = view_.time.epoch;
     if (acting_ && group_ && serving_ && now < deaf_at_ && (acting_->surveyed || is_planned_for()))
         own.ready = {view_.self, *group_, static_cast<std::uint8_t>(radios_)};

@@ -24,9 +24,14 @@ struct Status {
     std::optional<PlannedGateway> ready;     ///< Only if it serves, and its own links are known.
     std::vector<PeerWays::Unheard> unheard;  ///< A change of these waits for the next status.
     bool hears_devices = false;              ///< Likewise.
+    bool parting = false;                    ///< It is about to stop in order.
 
-    static auto fields(auto& self) { return std::tie(self.epoch, self.ready, self.unheard, self.hears_devices); }
-    bool operator==(const Status& other) const { return epoch == other.epoch && ready == other.ready; }
+    static auto fields(auto& self) {
+        return std::tie(self.epoch, self.ready, self.unheard, self.hears_devices, self.parting);
+    }
+    bool operator==(const Status& other) const {
+        return epoch == other.epoch && ready == other.ready && parting == other.parting;
+    }
 };
 
 /// Any part of what the sender knows.
@@ -107,6 +112,10 @@ public:
     [[nodiscard]] Coverage coverage(Instant now) const;
     void go_on_air(RadioGroup group) { group_ = group; }
     void set_serving(bool serving) { serving_ = serving; }
+    void begin_parting(Instant now) {
+        parting_ = true;
+        review_at_ = now;
+    }
     void on_parcel(Instant now, const Parcel& parcel);
     /// Call it for every frame.
     void on_heard(Instant now, Address sender);
@@ -184,6 +193,7 @@ private:
     SendToPeer send_to_peer_;
     std::optional<RadioGroup> group_;
     bool serving_ = false;
+    bool parting_ = false;
     Instant heard_at_;               ///< Of a device's last frame.
     Instant deaf_at_ = never;        ///< From then on it is not ready, and the others take its cell as if it were dead.
     std::map<Address, Peer> peers_;  ///< Those with a link, or a way round.
