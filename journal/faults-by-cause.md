@@ -54,4 +54,4 @@ Mending by cause makes it easy to lose sight of a case, so each was looked up ag
 | A silent first address hides the second | fixed; **open** for [a broker that accepts and is mute](bugs/mqtt-mute-address-hides-broker.md) | `Tcp.OneAttemptGetsPastASilentAddress`, `test_a_silent_first_address*` |
 | A slow reader is cut off | fixed | `Tcp.APeerThatStopsReadingKeepsItsLinkAndLosesNothing` |
 | The first MQTT connection blocks | fixed | `test_it_soon_says_that_a_host_is_silent` |
-| History warns after the only gateway that ran is replaced | a limit | `Stores.LimitReplacingTheOnlyGatewayThatHasRunIsALoss` |
+| History warns after the only gateway that ran is replaced | open | `Stores.KnownIssueReplacingTheOnlyGatewayThatHasRunIsALoss` |

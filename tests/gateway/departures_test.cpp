@@ -300,8 +300,9 @@ bool is_whole_after_a_handover(bool third_gets_the_lists) {
 
 TEST(Handover, MakesADiskThatIsLostJustAfterItNoLoss) { EXPECT_TRUE(is_whole_after_a_handover(true)); }
 
-TEST(Handover, DoesNotSpeakForAGatewayThatMayHaveGoneOnBesideTheLeaver) {
-    EXPECT_FALSE(is_whole_after_a_handover(false));
+// It may have gone on beside the leaver. The warning is needed for as long as a leaver's disk is a last resort.
+TEST(Handover, KnownIssueLeavesALossIfThatDiskDiesBeforeItHasTheLists) {
+    expect_known_issue(is_whole_after_a_handover(false), {.right = true, .at_worst = false});
 }
 
 /// GW-0 and GW-2 are stopped. GW-1 dies later, and is taken off the lists. Both tests leave the same two folders.
@@ -532,23 +533,51 @@ TEST_F(ReturningName, IsALossIfItIsRolledBackToThatStopWithTheOnlyGatewayThatSaw
     EXPECT_FALSE(answer.whole);
 }
 
-// To the others, GW-4 was listed and never ran.
-TEST_F(Renamings, DoNotHideTheLossOfAStoreThatOnlyAnotherLostOneHadMet) {
-    begin_with(3);
-    for (const std::size_t gateway : {0, 1, 2}) cluster.stop(gateway);
-    cluster.directory.devices.push_back(all.devices.at(4));
-    ++cluster.directory.version;
-    replace_machine(cluster, 4, Provisioned::later);
-    for (const std::size_t gateway : {0, 4}) cluster.start(gateway);
-    cluster.run_with_readings(3s, 10ms);
+/// GW-4 is added with the plant stopped. To GW-1 and GW-2, it is listed and never runs.
+struct UnmetNewcomer : Renamings {
+    UnmetNewcomer() {
+        begin_with(3);
+        for (const std::size_t gateway : {0, 1, 2}) cluster.stop(gateway);
+        cluster.directory.devices.push_back(all.devices.at(4));
+        ++cluster.directory.version;
+        replace_machine(cluster, 4, Provisioned::later);
+    }
+    void run_beside_the_first() {
+        for (const std::size_t gateway : {0, 4}) cluster.start(gateway);
+        cluster.run_with_readings(3s, 10ms);
+    }
+    Answer ask_with_no_witness() {
+        cluster.run_for(10ms);
+        cluster.known_lives.clear();
+        for (std::size_t gateway = 0; gateway < cluster.client(); ++gateway) {
+            if (cluster.is_listed(gateway)) cluster.start(gateway);
+        }
+        cluster.run_for(10s);
+        return ask_all(cluster);
+    }
+};
+
+TEST_F(UnmetNewcomer, IsALossIfItIsRemovedWithTheOnlyGatewayThatMetIt) {
+    run_beside_the_first();
     for (const std::size_t gateway : {0, 4}) cluster.remove(gateway);
-    cluster.run_for(10ms);
-    cluster.known_lives.clear();
-    for (const std::size_t gateway : {1, 2}) cluster.start(gateway);
-    cluster.run_for(10s);
-    const Answer answer = ask_all(cluster);
+    const Answer answer = ask_with_no_witness();
     ASSERT_LT(answer.serials.size(), cluster.handovers.size());
     EXPECT_FALSE(answer.whole);
+}
+
+TEST_F(UnmetNewcomer, KnownIssueIsLostInSilenceIfBothGetNewMachines) {
+    run_beside_the_first();
+    for (const std::size_t gateway : {0, 4}) replace_machine(cluster, gateway, Provisioned::later);
+    const Answer answer = ask_with_no_witness();
+    ASSERT_LT(answer.serials.size(), cluster.handovers.size());
+    expect_known_issue(answer.whole, {.right = false, .at_worst = true});
+}
+
+TEST_F(UnmetNewcomer, KnownIssueIsALossThoughItNeverRan) {
+    for (const std::size_t gateway : {0, 4}) cluster.remove(gateway);
+    const Answer answer = ask_with_no_witness();
+    ASSERT_EQ(answer.serials.size(), cluster.heard.size());
+    expect_known_issue(answer.whole, {.right = true, .at_worst = false});
 }
 
 TEST_F(Renamings, WhoseNewcomerNeverStartsHoldUpNoRepairAndAreNoLossIfUndone) {

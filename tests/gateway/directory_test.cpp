@@ -3,6 +3,7 @@
 
 #include "gateway/cluster.hpp"
 #include "punctual/core/lineage.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::testing {
 namespace {
@@ -98,7 +99,7 @@ protected:
         for (std::size_t i = 1; i < cluster.client(); ++i) cluster[i].sync_time = 1s;
         cluster.send(0, wire::DirectoryUpdate{first, made_from});
         cluster.run_for(50ms);
-        first.version = 2;
+        if (made_from != 0) first.version = made_from + 1;
         EXPECT_EQ(cluster[0].mesh_directory, first);
         for (std::size_t i = 0; i < cluster.client(); ++i) {
             cluster[i].writing.reset();
@@ -138,6 +139,15 @@ TEST_P(RivalsAmongThree, AnUnconfirmedProposalThatSkipsAVersionUndoesNoChange) {
     skipping.version = 3;
     propose_across_a_power_cut(skipping, other, cluster.directory.version);
     expect_everywhere(other);
+}
+
+// A controller of 0.3.0 does not say from which version it made its proposal.
+TEST_P(RivalsAmongThree, KnownIssueAReleasedControllersProposalThatSkipsAVersionUndoesAChange) {
+    Directory skipping = cluster.directory;
+    skipping.version = 3;
+    propose_across_a_power_cut(skipping, other);
+    expect_known_issue(cluster[1].mesh_directory.devices,
+                       {.right = ::testing::Eq(other.devices), .at_worst = ::testing::Eq(skipping.devices)});
 }
 
 TEST_P(RivalsAmongThree, StayTiedButStoreReadingsUntilTheThirdGatewayIsBack) {

@@ -18,7 +18,7 @@ TEST(PowerCut, OfTwoGatewaysLeavesHistoryWhole) {
 }
 
 // The surviving bytes are those of a plant that was off.
-TEST(RolledBackTogether, LimitWithNoClientsFolderLeftLackRowsWithNoWarning) {
+TEST(RolledBackTogether, KnownIssueWithNoClientsFolderLeftLackRowsWithNoWarning) {
     Cluster cluster(2);
     cluster.run_with_readings(5s, 10ms);
     for (const std::size_t gateway : {0, 1}) cluster.stop(gateway);

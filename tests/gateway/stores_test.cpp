@@ -268,7 +268,7 @@ TEST_F(EveryGateway, OnANewMachineIsReportedThoughTheControllerHasRestartedToo) 
 }
 
 // Every byte is then that of a new plant.
-TEST_F(EveryGateway, LimitFromItsFoundingFolderWithNoClientsFolderLeftIsNotReported) {
+TEST_F(EveryGateway, KnownIssueFromItsFoundingFolderWithNoClientsFolderLeftIsNotReported) {
     for (const std::size_t gateway : {0, 1}) replace_machine(cluster, gateway);
     cluster.known_lives.clear();
     start();
@@ -294,7 +294,7 @@ TEST(Stores, ReplacingTheOnlyGatewayThatHasRunIsNoLossIfItsPeerKeepsItsFirstFold
     EXPECT_TRUE(is_whole_after_replacing_the_only_gateway_that_has_run(Provisioned::for_founding));
 }
 
-TEST(Stores, LimitReplacingTheOnlyGatewayThatHasRunIsALoss) {
+TEST(Stores, KnownIssueReplacingTheOnlyGatewayThatHasRunIsALoss) {
     expect_known_issue(is_whole_after_replacing_the_only_gateway_that_has_run(Provisioned::later),
                        {.right = true, .at_worst = false});
 }

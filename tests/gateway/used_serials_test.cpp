@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "gateway/cluster.hpp"
+#include "support/known_issue.hpp"
 
 // A transmitter that is replaced, or put back from a backup, without its boot counter.
 namespace punctual::testing {
@@ -53,6 +54,19 @@ TEST(UsedSerials, OfEqualReadingsAreTwoRowsNearAStepOfTheClocksOrAStart) {
         hear(cluster, serial_block, 7);
         EXPECT_THAT(values_in(cluster.history(0)), ElementsAre(7, 7));
     }
+}
+
+TEST(UsedSerials, KnownIssueOfEqualReadingsAreOneRowIfAStepGivesThemOneDate) {
+    Cluster cluster(3);
+    cluster.run_for(10s);
+    const UtcTime first = cluster.utc();
+    hear(cluster, serial_block, 7);
+    cluster.run_for(1min);
+    for (const std::size_t gateway : {0, 1, 2}) cluster[gateway].clock_step = first - (cluster.utc() + 1s);
+    cluster.run_for(1s);
+    hear(cluster, serial_block, 7);
+    ASSERT_EQ(cluster.handovers.size(), 2);
+    expect_known_issue(values_in(cluster.history(0)), {.right = ElementsAre(7, 7), .at_worst = ElementsAre(7)});
 }
 
 TEST(UsedSerials, AreNotSeenInOneReadingThatAGatewayHearsWhichWasLongOffAndMissedTheStep) {
