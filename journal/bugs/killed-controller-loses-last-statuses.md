@@ -5,5 +5,5 @@
 **Cause:** rows went at the next beat, and only once the last batch was answered.
 **Fix:** changes are written to a gateway's socket before the application hears of them. Up to 64 batches and about 3,000 rows may be unanswered.
 **Cost:** more and smaller batches while flows change state.
-**Still open:** a controller that is killed while it reaches no gateway, or together with the gateway that it chose, still loses them. Closing that takes a synced log on the controller's own disk ahead of every callback.
-**Tests:** `Notes.HaveTheLastChangeOfStatusOfAControllerThatIsKilled` and `HaveAMarkThough*`. `KnownIssueLackTheMarksOfAControllerThatIsKilledWhileCutOff` shows the rest.
+**When it is cut off:** changes that no gateway confirms go to a file in the client's folder, once a second and at the exit. The next controller there stores them. Only a kill within that second loses them. Closing that gap would take a sync ahead of each callback, so a slow disk would delay marks.
+**Tests:** `Notes.HaveTheLastChangeOfStatusOfAControllerThatIsKilled` and `HaveAMarkThough*`. `OfAControllerThatIsKilledWhileCutOff*` and `test_the_marks_of_a_controller_*` test the file.

@@ -2,7 +2,6 @@
 
 #include "controller/bench.hpp"
 #include "punctual/controller/history/note_writer.hpp"
-#include "support/known_issue.hpp"
 
 namespace punctual::controller_test {
 namespace {
@@ -329,7 +328,7 @@ TEST(Notes, HaveAMarkThoughTheControllerIsKilledAsItTellsOfIt) {
                 testing::Contains(testing::Field(&HistoryRow::code, number(FlowState::degraded))));
 }
 
-TEST(Notes, KnownIssueLackTheMarksOfAControllerThatIsKilledWhileCutOff) {
+TEST(Notes, OfAControllerThatIsKilledWhileCutOffAreStoredByTheNext) {
     Bench bench;
     Seat& seat = bench.add({valve});
     bench.admit(seat, valve);
@@ -340,8 +339,9 @@ TEST(Notes, KnownIssueLackTheMarksOfAControllerThatIsKilledWhileCutOff) {
     ASSERT_EQ(seat.controller.status(valve).state, FlowState::degraded);
     seat.running = false;
     for (FakeGateway& gateway : bench.gateways) gateway.running = true;
+    bench.add({}).controller.recall({}, seat.controller.unconfirmed_changes(0s));
     bench.run_for(3s);
-    expect_known_issue(stored(bench, RowKind::status).size() - before, {.right = 1, .at_worst = 0});
+    EXPECT_EQ(stored(bench, RowKind::status).size() - before, 1);
 }
 
 TEST(Notes, AreAllLeftWithAGatewayThatConfirmsNoneOnceTheControllerWindsUp) {

@@ -5,6 +5,7 @@ import os
 import shutil
 import sqlite3
 import subprocess
+from datetime import UTC, datetime
 
 from live_plant import DEVICES, GATEWAYS, ServingTest, eventually
 
@@ -81,6 +82,19 @@ class History(ServingTest):
             self.start("gateway", self.scratch / "first" / name)
         ask = [os.environ["PUNCTUAL"], "history"]
         eventually(lambda: "may have been only on" in subprocess.run(ask, capture_output=True, text=True).stderr)
+
+    def test_the_marks_of_a_controller_that_is_killed_while_cut_off_are_stored_by_the_next(self) -> None:
+        run = self.run_plant()
+        controller = self.start_controller()
+        self.finish(run, interrupt=True)
+        eventually(lambda: list(self.state.glob("clients/*/*.unsent")))
+        controller.kill()
+        killed = datetime.now(UTC).isoformat()
+        self.run_plant()
+        self.start_controller()
+        eventually(lambda: not list(self.state.glob("clients/*/*.unsent")))
+        ask = "history", "--kind", "gateways", "--to", killed
+        eventually(lambda: "lost" in [row["state"] for row in self.attempt(*ask)])
 
     def test_each_command_of_a_killed_controller_that_moved_the_valve_has_one_row(self) -> None:
         self.run_plant()

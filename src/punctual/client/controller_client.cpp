@@ -7,6 +7,7 @@
 #include "punctual/client/flow_choice.hpp"
 #include "punctual/client/gateway_dialer.hpp"
 #include "punctual/client/seen_file.hpp"
+#include "punctual/client/unsent_file.hpp"
 #include "punctual/host/entropy.hpp"
 #include "punctual/host/ignored_drops.hpp"
 #include "punctual/host/link_wire.hpp"
@@ -19,6 +20,8 @@ namespace {
 
 /// How late a process without real-time priority may wake on a loaded machine.
 constexpr Duration scheduling_delay = 20ms;
+/// Rows that have been on their way for less are not worth a file.
+constexpr Duration usual_confirmation = 500ms;
 constexpr Duration wait_for_others = 1s;
 
 ControllerRole role_of(const Access& access, const ControllerOptions& options) {
@@ -60,8 +63,12 @@ struct ControllerClient::Parts final : ControlListener {
               loop, 1s,
               [this] { waker.enter([this](Instant now) { controller.set_time_of_day(now, net::utc_now()); }); }),
           seen_file(access),
-          witnessing(loop, 1s, [this] { seen_file.keep(controller.stores_seen()); }) {
-        controller.recall(seen_file.last());
+          unsent_file(access, !observer),
+          keeping(loop, 1s, [this] {
+              seen_file.keep(controller.stores_seen());
+              unsent_file.keep(controller.unconfirmed_changes(usual_confirmation));
+          }) {
+        controller.recall(seen_file.last(), unsent_file.take_over());
         wire.serve(controller);
         controller.subscribe(*this);
         dialer.start();
@@ -69,7 +76,10 @@ struct ControllerClient::Parts final : ControlListener {
         waker.settle();
     }
 
-    ~Parts() override { seen_file.finish(controller.stores_seen()); }
+    ~Parts() override {
+        seen_file.finish(controller.stores_seen());
+        unsent_file.finish(controller.unconfirmed_changes(0s));
+    }
 
     void on_directory(const Directory& directory) override { dialer.follow(directory); }
 
@@ -99,7 +109,8 @@ struct ControllerClient::Parts final : ControlListener {
     net::Ticker handshakes;
     net::Ticker time_of_day;
     SeenFile seen_file;
-    net::Ticker witnessing;
+    UnsentFile unsent_file;
+    net::Ticker keeping;
 };
 
 ControllerClient::ControllerClient(net::Loop& loop, const Access& access, const ControllerOptions& options)

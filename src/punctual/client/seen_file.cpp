@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include <boost/crc.hpp>
-#include <thread>
 
 #include "punctual/net/credential_file.hpp"
 #include "punctual/net/files.hpp"
@@ -13,7 +12,6 @@
 namespace punctual::client {
 namespace {
 
-constexpr Duration exit_patience = 500ms;
 constexpr std::string_view heading = "punctual stores seen 1\n";
 
 std::string text_of(const wire::StoresSeen& seen) {
@@ -52,22 +50,15 @@ SeenFile::SeenFile(const Access& access) {
     }
 }
 
-bool SeenFile::is_written(Duration patience) {
-    return !written_.valid() || written_.wait_for(patience) == std::future_status::ready;
-}
-
 void SeenFile::keep(const wire::StoresSeen& seen) {
-    if (path_.empty() || !is_written(0s) || std::exchange(last_, seen) == seen) return;
-    // A failure ends in the future, and the next mark is tried all the same. A disk that hangs holds only this thread.
-    std::packaged_task<void()> task([path = path_, text = text_of(seen)] { overwrite(path, text); });
-    written_ = task.get_future();
-    std::thread(std::move(task)).detach();
+    if (path_.empty() || !write_.is_done() || std::exchange(last_, seen) == seen) return;
+    write_.start([path = path_, text = text_of(seen)] { overwrite(path, text); });
 }
 
 void SeenFile::finish(const wire::StoresSeen& seen) {
-    if (!is_written(exit_patience)) return;
+    if (!write_.is_done(BackgroundWrite::exit_patience)) return;
     keep(seen);
-    is_written(exit_patience);
+    write_.is_done(BackgroundWrite::exit_patience);
 }
 
 }  // namespace punctual::client

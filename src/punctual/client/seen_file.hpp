@@ -1,9 +1,9 @@
 #pragma once
 
 #include <filesystem>
-#include <future>
 
 #include "punctual/client/access.hpp"
+#include "punctual/client/background_write.hpp"
 #include "punctual/wire/stores.hpp"
 
 namespace punctual::client {
@@ -24,11 +24,9 @@ public:
     void finish(const wire::StoresSeen& seen);
 
 private:
-    bool is_written(Duration patience);
-
     std::filesystem::path path_;  ///< Empty if this client has no such file.
     wire::StoresSeen last_;
-    std::future<void> written_;
+    BackgroundWrite write_;
 };
 
 }  // namespace punctual::client

@@ -67,7 +67,12 @@ bool Controller::ask_links(Address gateway, const wire::LinksWanted& wanted, wir
 
 wire::StoresSeen Controller::stores_seen() const { return logic_->around.gateways.witness().seen(); }
 
-void Controller::recall(wire::StoresSeen earlier) {
+std::vector<HistoryRow> Controller::unconfirmed_changes(Duration least_wait) const {
+    return logic_->around.notes.unconfirmed_changes(now() - least_wait);
+}
+
+void Controller::recall(wire::StoresSeen earlier, const std::vector<HistoryRow>& unconfirmed) {
+    logic_->around.notes.recall(unconfirmed);
     logic_->around.gateways.witness() = control::StoreWitness(std::move(earlier));
 }
 

@@ -81,7 +81,9 @@ public:
     /// What it knows of the gateways' stores. Keep that where it outlasts the process, and give it to the next run
     /// before any link comes up.
     [[nodiscard]] wire::StoresSeen stores_seen() const;
-    void recall(wire::StoresSeen earlier);
+    /// Likewise, the changes of state that it could not send, or that have gone unconfirmed for that long.
+    [[nodiscard]] std::vector<HistoryRow> unconfirmed_changes(Duration least_wait) const;
+    void recall(wire::StoresSeen earlier, const std::vector<HistoryRow>& unconfirmed = {});
     /// Why certificates keep the driver from linking to any gateway; empty if they don't. It goes into the reasons.
     void set_handshake_refusal(std::string why);
     /// Why `propose` would leave this flow's <D, q> as it is. Empty if it would not.

@@ -1,7 +1,6 @@
 #include "punctual/controller/history/note_writer.hpp"
 
 #include <algorithm>
-#include <ranges>
 
 #include "punctual/controller/control_port.hpp"
 #include "punctual/controller/history/plant_date.hpp"
@@ -26,7 +25,7 @@ void fill(wire::Notes& batch, std::deque<wire::HistoryRow>& rows) {
     for (; !rows.empty() && has_room(batch); rows.pop_front()) batch.rows.push_back(std::move(rows.front()));
 }
 
-void list_statuses(auto&& rows, std::vector<wire::WrittenStatus>& statuses) {
+void list_statuses(const std::vector<wire::HistoryRow>& rows, std::vector<wire::WrittenStatus>& statuses) {
     for (const wire::HistoryRow& row : rows) {
         if (row.kind == wire::RowKind::status) statuses.push_back({row.flow, row.serial, row.code});
     }
@@ -96,6 +95,21 @@ wire::Notes NoteWriter::fill_batch() {
     return batch;
 }
 
+std::vector<wire::HistoryRow> NoteWriter::unconfirmed_changes(Instant sent_by) const {
+    std::vector<wire::HistoryRow> rows;
+    const auto is_change = [](const wire::HistoryRow& row) { return row.kind != wire::RowKind::command; };
+    for (const Sent& batch : sent_) {
+        if (batch.first_sent <= sent_by) std::ranges::copy_if(batch.notes.rows, std::back_inserter(rows), is_change);
+    }
+    if (has_gateways_time_) rows.insert(rows.end(), changes_.begin(), changes_.end());
+    return rows;
+}
+
+void NoteWriter::recall(const std::vector<wire::HistoryRow>& changes) {
+    for (std::deque<wire::HistoryRow> rows(changes.begin(), changes.end()); !rows.empty();)
+        fill(sent_.emplace_back(Sent{.notes = {++last_batch_}, .is_early = true, .first_sent = long_ago}).notes, rows);
+}
+
 Serial NoteWriter::last_status(FlowId flow) const {
     const auto found = last_statuses_.find(flow);
     return found != last_statuses_.end() ? found->second : 0;
@@ -104,7 +118,8 @@ Serial NoteWriter::last_status(FlowId flow) const {
 std::vector<wire::WrittenStatus> NoteWriter::statuses_on_their_way() const {
     std::vector<wire::WrittenStatus> statuses = sent_early_;
     for (const Sent& batch : sent_) list_statuses(batch.notes.rows, statuses);
-    if (may_send_more()) list_statuses(changes_ | std::views::take(batch_rows), statuses);
+    const auto next_end = changes_.begin() + (may_send_more() ? std::min(std::ssize(changes_), batch_rows) : 0);
+    list_statuses({changes_.begin(), next_end}, statuses);
     return statuses;
 }
 
@@ -138,6 +153,7 @@ void NoteWriter::send(Instant now, GatewayLinks& gateways, LinkId link, Sent& ba
     gateways.flush(link);
     batch.to = is_prompt(now, gateways, link) ? std::optional(link) : std::nullopt;
     batch.retry_at = now + patience;
+    batch.first_sent = std::min(batch.first_sent, now);
 }
 
 void NoteWriter::flush(Instant now, GatewayLinks& gateways) {

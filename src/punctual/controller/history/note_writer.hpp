@@ -31,6 +31,10 @@ public:
     void on_kept(const wire::NotesKept& kept);
     /// The changes of status that are unanswered, or were sent since the last `flush`, or go with the next.
     [[nodiscard]] std::vector<wire::WrittenStatus> statuses_on_their_way() const;
+    /// The changes of state that wait, or were first sent by then. None until they have the gateways' dates.
+    [[nodiscard]] std::vector<wire::HistoryRow> unconfirmed_changes(Instant sent_by) const;
+    /// Takes on those of an earlier run.
+    void recall(const std::vector<wire::HistoryRow>& changes);
     /// The serial of the flow's last change of status that was added, or 0.
     [[nodiscard]] Serial last_status(FlowId flow) const;
     [[nodiscard]] bool idle() const { return waiting() == 0 && dropped_.empty() && sent_.empty(); }
@@ -41,6 +45,7 @@ private:
         bool is_early = false;     ///< It has only changes.
         std::optional<LinkId> to;  ///< If that gateway was prompt then.
         Instant retry_at = long_ago;
+        Instant first_sent = never;
     };
 
     [[nodiscard]] bool may_send_more() const;
