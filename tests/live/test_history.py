@@ -96,6 +96,17 @@ class History(ServingTest):
         ask = "history", "--kind", "gateways", "--to", killed
         eventually(lambda: "lost" in [row["state"] for row in self.attempt(*ask)])
 
+    def test_a_client_that_has_served_another_plant_is_no_witness_against_this_one(self) -> None:
+        bench = self.start("run", self.plant, "--state", self.scratch / "bench")
+        folder = self.scratch / "bench/clients/operator"
+        eventually(lambda: self.readings("--access", folder))
+        self.finish(bench, interrupt=True)
+        self.run_plant()
+        for name in "credential.pem", "addresses.toml":
+            shutil.copy(self.state / "clients/operator" / name, folder)
+        eventually(lambda: self.readings("--access", folder))
+        self.punctual("history")
+
     def test_each_command_of_a_killed_controller_that_moved_the_valve_has_one_row(self) -> None:
         self.run_plant()
         controller = self.start_controller()

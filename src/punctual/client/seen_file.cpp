@@ -4,6 +4,7 @@
 
 #include <boost/crc.hpp>
 
+#include "punctual/client/plant_tag.hpp"
 #include "punctual/net/credential_file.hpp"
 #include "punctual/net/files.hpp"
 
@@ -14,21 +15,24 @@ namespace {
 
 constexpr std::string_view heading = "punctual stores seen 1\n";
 
-std::string text_of(const wire::StoresSeen& seen) {
-    Buffer bytes = encoded(seen);
+std::string text_of(const PlantTag& plant, const wire::StoresSeen& seen) {
+    Buffer bytes = encoded(plant);
+    encode(bytes, seen);
     boost::crc_32_type crc;
     crc.process_bytes(bytes.data(), bytes.size());
     encode(bytes, std::uint32_t{crc.checksum()});
     return std::string(heading).append(bytes.begin(), bytes.end());
 }
 
-wire::StoresSeen seen_in(const std::string& text) {
+wire::StoresSeen seen_in(const std::string& text, const PlantTag& own) {
     if (!text.starts_with(heading)) return {};
     const Buffer bytes(text.begin() + heading.size(), text.end());
     codec::Decoder decoder(bytes);
+    PlantTag plant;
     wire::StoresSeen seen;
+    decoder.take(plant);
     decoder.take(seen);
-    return decoder.ok() && text.starts_with(text_of(seen)) ? seen : wire::StoresSeen{};
+    return decoder.ok() && text.starts_with(text_of(plant, seen)) && plant.matches(own) ? seen : wire::StoresSeen{};
 }
 
 void overwrite(const std::filesystem::path& path, const std::string& text) {
@@ -40,11 +44,11 @@ void overwrite(const std::filesystem::path& path, const std::string& text) {
 
 }  // namespace
 
-SeenFile::SeenFile(const Access& access) {
+SeenFile::SeenFile(const Access& access) : credential_(access.credential) {
     if (!access.credential.file || !net::identity_of(access.credential).may_command()) return;
     path_ = absolute(access.credential.file->path()).parent_path() / name;
     try {
-        last_ = seen_in(net::read_file(path_));
+        last_ = seen_in(net::read_file(path_), PlantTag::of(credential_));
     } catch (const std::system_error&) {
         last_ = {};
     }
@@ -52,7 +56,7 @@ SeenFile::SeenFile(const Access& access) {
 
 void SeenFile::keep(const wire::StoresSeen& seen) {
     if (path_.empty() || !write_.is_done() || std::exchange(last_, seen) == seen) return;
-    write_.start([path = path_, text = text_of(seen)] { overwrite(path, text); });
+    write_.start([path = path_, text = text_of(PlantTag::of(credential_), seen)] { overwrite(path, text); });
 }
 
 void SeenFile::finish(const wire::StoresSeen& seen) {

@@ -16,7 +16,7 @@ public:
 
     explicit SeenFile(const Access& access);
 
-    /// Empty if the file is absent or damaged.
+    /// Empty if the file is absent, damaged or of another plant.
     [[nodiscard]] const wire::StoresSeen& last() const { return last_; }
     /// Writes it on another thread, unless the last write is still under way.
     void keep(const wire::StoresSeen& seen);
@@ -25,6 +25,7 @@ public:
 
 private:
     std::filesystem::path path_;  ///< Empty if this client has no such file.
+    net::Credential credential_;
     wire::StoresSeen last_;
     BackgroundWrite write_;
 };

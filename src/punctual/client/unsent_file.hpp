@@ -18,7 +18,7 @@ public:
     /// It does nothing unless the client `writes_history`.
     UnsentFile(const Access& access, bool writes_history);
 
-    /// The rows of earlier runs. Their files go with the next `keep`.
+    /// The rows of earlier runs with this plant. Their files go with the next `keep`.
     [[nodiscard]] Rows take_over();
     /// Writes them on another thread, unless the last write is still under way. With none, it removes the file.
     void keep(const Rows& unsent);
@@ -28,6 +28,7 @@ public:
 private:
     std::filesystem::path path_;  ///< Empty if this client has no such file.
     std::vector<std::filesystem::path> taken_over_;
+    net::Credential credential_;
     Rows last_;
     BackgroundWrite write_;
 };

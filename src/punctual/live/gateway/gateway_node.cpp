@@ -49,11 +49,14 @@ std::set<std::string> take_dialled(const fs::path& file) {
     return names;
 }
 
-std::optional<Buffer> read_place(const fs::path& file) {
+/// A restart goes on without one that it can't read, since its deputy has ended. Any other start can be tried again.
+std::optional<Buffer> read_place(const fs::path& file, bool takes_over) {
     try {
+        if (!exists(file)) return std::nullopt;
         const std::string text = net::read_file(file);
         return Buffer(text.begin(), text.end());
     } catch (const std::system_error&) {
+        if (!takes_over) throw;
         return std::nullopt;
     }
 }
@@ -119,7 +122,7 @@ void GatewayNode::open_metrics() {
 
 Gateway::Resumption GatewayNode::begin(bool takes_over) {
     Gateway::Resumption resumption{.obstacle = "it had not stopped in good order"};
-    if (const auto left = read_place(folder_ / place_file))
+    if (const auto left = read_place(folder_ / place_file, takes_over))
         resumption = gateway_.resume(waker_.clock().now(), *left, takes_over);
     open_metrics();
     const net::ReservedFile place(folder_ / place_file);
