@@ -3,7 +3,7 @@
 - **Found by** a model that read the code.
 - **How it showed.** A reading that was on its way as its controller exited was dated just after a step forward. It seemed to follow the exit, so its miss was given back.
 - **Cause.** An exposure's end is a date, and was compared with dates from the other side of the step. The same held where it is compared with the start of a sensor's next life.
-- **Fix.** Each gateway's pulses carry the last eight steps of its plant clock. An end that may straddle one is put off by the step's size.
-- **Left open.** Steps under 100 ms are not noted, and a step is forgotten once every gateway has restarted.
+- **Fix.** Each gateway's pulses carry the last eight steps of its plant clock, which a note keeps across restarts. An end that may straddle one is put off by the step's size.
+- **Left open.** Steps under 100 ms are not noted.
 - **Cost.** An assumed miss from within a period and 7 s of a step may stay charged until it ages.
-- **Tests.** `SteppedClocks.GiveNoRealMissBack` and `Pulses.TellOfAStepOnlyIfMostClocksTookIt`. `SteppedClocks.KnownIssue*` shows what is left.
+- **Tests.** `SteppedClocks.GiveNoRealMissBack` and `Pulses.*TellOfAStep*`.

@@ -192,12 +192,6 @@ TEST_F(SteppedClocks, GiveNoRealMissBack) {
     EXPECT_EQ(charged_by_successor(), 1);
 }
 
-TEST_F(SteppedClocks, KnownIssueGiveItBackOnceEveryGatewayHasRestarted) {
-    miss_a_reading();
-    remembers_date_step = false;
-    expect_known_issue(charged_by_successor(), {.right = testing::Eq(1), .at_worst = testing::Eq(0)});
-}
-
 /// A controller of 0.2.0 exits, and leaves checkpoints without a date.
 struct Upgrade : GasDetector {
     /// As 0.2.0 leaves it at a planned exit: no misses, and one reading open, or two in an alarm.

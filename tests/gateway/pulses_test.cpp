@@ -35,6 +35,18 @@ TEST(Pulses, TellOfAStepOnlyIfMostClocksTookIt) {
     EXPECT_LT(abs(steps[0].by - 1h), 10ms);
 }
 
+TEST(Pulses, StillTellOfAStepOnceEveryGatewayHasRestarted) {
+    Cluster cluster(3);
+    for (const std::size_t gateway : {0, 1, 2}) cluster[gateway].clock_step = 3s;
+    cluster.run_for(2s);
+    for (const std::size_t gateway : {0, 1, 2}) cluster.power_off(gateway);
+    for (const std::size_t gateway : {0, 1, 2}) cluster.start(gateway);
+    cluster.run_for(2s);
+    const std::vector<wire::DateStep>& steps = cluster.pulses.at(0).date_steps;
+    ASSERT_EQ(steps.size(), 1);
+    EXPECT_LT(abs(steps[0].by - 3s), 10ms);
+}
+
 void set_radio_link(Cluster& cluster, std::size_t gateway, bool up) {
     cluster.act(gateway, [up](WiredSide& side, Instant now) { side.on_radio_link(now, up); });
 }

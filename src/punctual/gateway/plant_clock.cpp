@@ -44,13 +44,13 @@ wire::DateShifts PlantClock::shifts(Instant now) const {
     return shifts;
 }
 
-void PlantClock::update(Instant now, const Ring& ring) {
+bool PlantClock::update(Instant now, const Ring& ring) {
     std::erase_if(formers_, [&](const Former& former) { return now >= former.left_at + reading_life; });
     std::vector<const Ring::Member*> peers;
     for (const Ring::Member& member : ring.others()) {
         if (member.round_trip) peers.push_back(&member);
     }
-    if (peers.empty()) return;
+    if (peers.empty()) return false;
     peers_formers_.clear();
     for (const Ring::Member* peer : peers) {
         const Instant at = peer->pong.ping_sent_at;
@@ -85,6 +85,7 @@ void PlantClock::update(Instant now, const Ring& ring) {
         steps_.push_back({utc(now), offset - last});
     }
     reckoning_ = {offset, distances[distances.size() / 2]};
+    return had_compared && has_stepped;
 }
 
 }  // namespace punctual

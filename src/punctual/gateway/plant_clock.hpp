@@ -13,6 +13,9 @@ namespace punctual {
 /// so that one clock's step changes nothing. It can't know an error that most of them share.
 class PlantClock {
 public:
+    /// The note that keeps the `steps`. Checkpoints that a step has misdated outlast the gateways' restarts.
+    static constexpr const char* steps_note = "date-steps";
+
     struct Reckoning {
         Duration offset;  ///< From the monotonic clock.
         Duration error;
@@ -20,10 +23,11 @@ public:
         static auto fields(auto& self) { return std::tie(self.offset, self.error); }
     };
 
-    PlantClock(Instant now, const WallClock& own, double clock_ppm)
-        : own_(own), drift_(2e-6 * clock_ppm), reckoning_(own_reckoning(now)) {}
+    PlantClock(Instant now, const WallClock& own, double clock_ppm, std::vector<wire::DateStep> earlier_steps = {})
+        : own_(own), drift_(2e-6 * clock_ppm), reckoning_(own_reckoning(now)), steps_(std::move(earlier_steps)) {}
 
-    void update(Instant now, const Ring& ring);
+    /// Returns true if there is a new one of the `steps`.
+    bool update(Instant now, const Ring& ring);
     /// The last reading before this start had that date. The clocks may have stepped since, and no time have passed.
     void follow_last_life(Instant now, UtcTime last_date);
     /// Goes on from an earlier start on the same monotonic clock, until a peer answers.

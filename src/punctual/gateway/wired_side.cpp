@@ -22,7 +22,9 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
       serial_blocks("serials/", notes_at_start, log),
       ring(config.address, to_peers),
       boots(now, config, notes_at_start, log, ring, ports.mesh),
-      clock(now, ports.wall_clock, config.clock_ppm),
+      clock(now, ports.wall_clock, config.clock_ppm,
+            find_note<std::vector<wire::DateStep>>(notes_at_start, PlantClock::steps_note)
+                .value_or(std::vector<wire::DateStep>{})),
       stores(now, config, directory.directory(), notes_at_start, {log, ring, clock}),
       replicator(config, log, ring, to_peers, clock, ports.drops, counters, std::bind_front(&Parts::on_safe, this)),
       repair(config, log, ring, stores, clock, counters),
@@ -85,7 +87,7 @@ void WiredSide::Parts::tick(Instant now) {
     }
     ring.watch(now, log.holdings());
     mesh_peers.follow(now);
-    clock.update(now, ring);
+    if (clock.update(now, ring)) log.set_passing_note(PlantClock::steps_note, to_note(clock.steps()));
     stores.tick(now);
     log.tick(now, clock.utc(now), clock.known_error());
     scrubber.tick(now);
