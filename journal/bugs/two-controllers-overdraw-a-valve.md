@@ -39,14 +39,17 @@ With that every row holds, the four points of `docs/promises.md` show that each 
 **Tests.** `Budgets.APendingPrimarysCommandsAgeItsStandbysMisses` (a story that the old checker fails), `LedgerTest.CommandsThatAreTurnedDownAgeNoMissOfTheOtherController`,
 and `Budgets.CommandsSentWithoutAMajorityDoNotAgeAnothersEscrow`, which had 20 misses left where 16 is right.
 
-## Still open: the primary's own record
+## The primary's own record
 
 Seed 900538 now breaks `window`: 21 misses in 1,998 of the primary's commands, which span 2,042 with the standby's. Any controller's commands age a miss, and the primary's record lacks the standby's.
 
 A second window that only a controller's own commands age did not mend it. The primary restarts between its first miss and its last, so the early ones reach it as another's account. It was not kept.
-A fix needs each account to say how many of the commands that aged it were a standby's.
 
-That was designed and not built. It needs a second window and escrow for each program, passed on in every checkpoint. A primary that returns after a week would then be held to misses that the valve's window lost long ago, which is a wrong answer too.
-The promise is of the flow's commands, and holds. The check of one controller's record stays as it is, so a swarm seed can still fail it.
+**Fix.** A primary's account also counts the commands that primaries have offered since, sent or turned down. To a primary, a miss leaves only when both counts have passed 2,000. A standby goes by the valve's count, as before.
+The count is in a field that valves did not use, so checkpoints keep their format, and a standby of 0.3.0 still reads them.
 
-The seed no longer shows it. `Budgets.KnownIssueAStandbysCommandsAge*` does on any.
+**Cost.** A primary that was off for a week is held to misses that the valve's window has lost, until it has offered 2,000 commands.
+
+**Not covered.** The record of a standby across its own restarts, or of one of several programs that all run as `primary`. The valve's own window holds for them.
+
+**Tests.** `PrimarysRecord.*`.

@@ -48,7 +48,7 @@ void Seat::send(LinkId link, ByteView message) {
     const auto deliver = [this, link, decoded = decode_message<wire::ToGateway>(message).value()] {
         bench_.on_message(*this, link, decoded);
     };
-    const Duration lag = bench_.gateways[number(link)].lag_to;
+    const Duration lag = bench_.gateways[number(link)].lag_to + own_lag;
     lag > 0us ? bench_.after(lag, deliver) : deliver();
 }
 
@@ -244,7 +244,7 @@ void Bench::pulse() {
             word.mark = gateway.mark;
             word.peers_marks = gateway.peers_marks;
             if (gateway.gives_date) word.date = UtcTime{now.time_since_epoch()} + (date_step ? date_step->by : 0us);
-            if (date_step && remembers_date_step) word.date_steps = {*date_step};
+            if (date_step) word.date_steps = {*date_step};
             post(seat, LinkId{i}, word);
             if (!whole_second || !gateway.route_cost) continue;
             post(seat, LinkId{i},

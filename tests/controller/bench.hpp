@@ -44,6 +44,7 @@ public:
     bool running = true;          ///< What is sent to a paused controller waits for it.
     std::set<LinkId> unheard_by;  ///< These gateways get nothing from it.
     std::set<LinkId> deaf_to;
+    Duration own_lag{};  ///< Of all that it sends.
     std::vector<Reading> readings;
     std::vector<FlowStatus> statuses;
     std::vector<CommandResult> results;
@@ -108,7 +109,6 @@ public:
     Duration wire_lag{};                      ///< Of all that goes to the controllers.
     std::optional<LinkId> heard_only_by;      ///< The one gateway that `tell` may use.
     std::optional<wire::DateStep> date_step;  ///< That all the gateways' clocks have taken.
-    bool remembers_date_step = true;
     bool passes_claims = true;
     bool valve_alive = true;
     /// What a receipt says of its command's delay: at least this, and at most `receipt_uncertainty` more.

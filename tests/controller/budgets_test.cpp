@@ -77,25 +77,59 @@ TEST_F(Budgets, CommandsSentWithoutAMajorityDoNotAgeAnothersEscrow) {
     EXPECT_EQ(left(cut_off, valve), 20);
 }
 
-TEST_F(Budgets, KnownIssueAStandbysCommandsAgeMissesThatAreStillInThePrimarysOwnWindow) {
+/// The primary has had three misses, and has then been away for a whole window of its standby's commands.
+struct PrimarysRecord : Budgets {
+    void SetUp() override {
+        admit(primary, valve);
+        valve_alive = false;
+        commands(primary, 3);
+        run_for(3s);
+        valve_alive = true;
+        ASSERT_EQ(left(primary, valve), 20 - 3);
+        primary.running = false;
+        admit(standby, valve);
+        commands(standby, 2100);
+        ASSERT_EQ(left(standby, valve), 20);
+    }
+    void stop_standby() {
+        standby.controller.close(valve);
+        run_for(3s);
+        standby.running = false;
+    }
+
     Seat& primary = add({valve});
-    admit(primary, valve);
     Seat& standby = add({valve}, {.role = ControllerRole::standby});
-    valve_alive = false;
-    commands(primary, 3);
-    run_for(3s);
-    valve_alive = true;
-    ASSERT_EQ(left(primary, valve), 20 - 3);
-    primary.running = false;
-    admit(standby, valve);
-    commands(standby, 2100);
-    ASSERT_EQ(left(standby, valve), 20);
-    standby.controller.close(valve);
-    run_for(3s);
-    standby.running = false;
+};
+
+TEST_F(PrimarysRecord, KeepsItsMissesAcrossARestartUntilItsOwnCommandsHaveAgedThem) {
+    stop_standby();
     Seat& restarted = add({valve});
     admit(restarted, valve);
-    expect_known_issue(left(restarted, valve), {.right = testing::Lt(20), .at_worst = testing::Eq(20)});
+    EXPECT_EQ(left(restarted, valve), 20 - 3);
+    commands(restarted, 2000);
+    EXPECT_EQ(left(restarted, valve), 20);
+}
+
+TEST_F(PrimarysRecord, KeepsThemAcrossAPauseAtNoCostToTheStandby) {
+    primary.running = true;
+    commands(standby, 50);
+    EXPECT_EQ(left(standby, valve), 20);
+    stop_standby();
+    admit(primary, valve);
+    EXPECT_EQ(left(primary, valve), 20 - 3);
+}
+
+TEST_F(PrimarysRecord, IsAgedByCommandsThatAreTurnedDown) {
+    primary.running = true;
+    Seat& restarted = add({valve});
+    repeat(2000, 100ms, [&](int) {
+        for (Seat* seat : {&primary, &restarted, &standby}) command(*seat);
+    });
+    primary.controller.close(valve);
+    restarted.controller.close(valve);
+    stop_standby();
+    EXPECT_EQ(left(primary, valve), 20);
+    EXPECT_EQ(left(restarted, valve), 20);
 }
 
 TEST_F(Budgets, AValvesCheckpointsWithOneSerialAreOrdered) {

@@ -35,6 +35,15 @@ TEST_F(SplitControllers, APrimaryWithNoWayToTheValveLosesItToAStandbyThatHasOne)
     }
 }
 
+TEST_F(SplitControllers, SoDoesOneWhoseWireTakesLongerThanTheDeadline) {
+    Seat& primary = add({valve});
+    Seat& standby = add({valve}, as_standby);
+    commands(primary, 5s);
+    primary.own_lag = 200ms;
+    commands(standby, 5s);
+    EXPECT_EQ(standby.results.back().outcome, CommandOutcome::confirmed);
+}
+
 TEST_F(SplitControllers, APrimaryKeepsAValveThatNobodyHasAWayTo) {
     const Seat& primary = add({valve});
     add({valve}, as_standby);

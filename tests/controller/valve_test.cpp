@@ -36,6 +36,15 @@ TEST_F(Valve, ThatIsSeldomMovedIsBackWithinAMinuteOfALostCommand) {
     EXPECT_EQ(primary.state(valve), FlowState::admitted);
 }
 
+TEST_F(Valve, ACommandThatWasIssuedBeforeTheOneAheadOfItEndsInItsOwnTime) {
+    valve_alive = false;
+    command(primary);
+    const CommandId earlier = primary.controller.send(valve, payload_of(0), now - 50ms);
+    run_for(1s + 60ms - 50ms);
+    ASSERT_EQ(primary.results.size(), 1);
+    EXPECT_EQ(primary.results[0].id, earlier);
+}
+
 TEST_F(Valve, EachCommandEndsOnce) {
     for (const std::optional<Duration> delay :
          std::vector<std::optional<Duration>>{30ms, 1050ms, 1070ms, std::nullopt}) {

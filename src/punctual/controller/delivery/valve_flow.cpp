@@ -63,6 +63,7 @@ bool comes_of_misses(Cause cause) {
 void ValveFlow::send(CommandId id, const Payload& payload, Instant issued) {
     const Sent command{.id = id, .payload = payload, .issued = issued, .promised = admission().promised(issued)};
     last_issued_ = issued;
+    accounts_.on_offered();
     if (expects_gain_ && is_wanted() && awaiting_bid_.size() < max_unsettled) {
         awaiting_bid_.push_back(command);
         ++around().commands_in_flight;
@@ -82,6 +83,8 @@ void ValveFlow::dispatch(Sent command, bool in_charge) {
         if (command.promised) {
             add_to_window(true);
             count_missed({issued, 1, 1});
+        } else {
+            age_window(0, 1);
         }
         if (admission().admitted()) silence().add(issued, Fate::missing);
         around().drops.on_drop(spec().id, in_charge ? DropReason::over_rate : DropReason::fenced);
@@ -93,7 +96,10 @@ void ValveFlow::dispatch(Sent command, bool in_charge) {
     follow_pace(issued, 1);
     if (admission().admitted()) silence().add(issued, Fate::missing);
     reached_ = charge_.next_serial();
+    const int inherited = accounts_.misses();
     accounts_.age();
+    // Their writer may be only paused, and would bring them back.
+    if (accounts_.misses() < inherited) save();
     Lookout lookout(around().now);
     hand_over_again(lookout);
     ++around().commands_in_flight;
@@ -220,7 +226,7 @@ void ValveFlow::on_own_account(const Account& copy) {
         // Under an escrow, this controller may have had misses until it was found gone.
         const std::int64_t followed = copy.if_cut_off > 0 ? copy.gone_for.value_or(0) : copy.later;
         const std::int64_t later = std::max(followed, aged_since_saving_);
-        window_.add(later - std::exchange(aged_since_saving_, later), 0);
+        age_window(later - std::exchange(aged_since_saving_, later));
     } else if (window_.misses() > 0 || copy.if_cut_off > 0) {
         save();
     }
@@ -294,14 +300,15 @@ std::optional<std::string> ValveFlow::rivals_obstacle(const FlowSpec& wanted) co
 
 void ValveFlow::settle(Lookout& lookout) {
     hand_over_again(lookout);
-    for (; !sent_.empty(); sent_.pop_front()) {
-        Sent& first = sent_.front();
-        if (!first.outcome) {
-            if (!lookout.passed(receipt_due(first))) break;
-            end(first, CommandOutcome::unknown,
-                unreadable_ ? "no receipt came, and the valve refuses commands that do not fit its .device file"
-                            : "no receipt came in time");
-        }
+    // An application may date a command before the one ahead of it.
+    for (Sent& sent : sent_) {
+        if (sent.outcome || !lookout.passed(receipt_due(sent))) continue;
+        end(sent, CommandOutcome::unknown,
+            unreadable_ ? "no receipt came, and the valve refuses commands that do not fit its .device file"
+                        : "no receipt came in time");
+    }
+    for (; !sent_.empty() && sent_.front().outcome; sent_.pop_front()) {
+        const Sent& first = sent_.front();
         add_to_window(first.promised && first.outcome != CommandOutcome::confirmed);
         if (first.outcome == CommandOutcome::confirmed) {
             unexplained_misses_ = 0;
@@ -323,7 +330,17 @@ void ValveFlow::settle(Lookout& lookout) {
     }
 }
 
+void ValveFlow::age_window(std::int64_t others, std::int64_t own) {
+    if (!is_primary()) return window_.add(others, 0);
+    // A miss leaves once it is out of both the valve's window and the primary's own.
+    const int before = window_.misses();
+    window_.add(others_ahead_ > 0 ? std::min(others + others_ahead_, own) : std::min(others, own - others_ahead_), 0);
+    others_ahead_ += others - own;
+    if (window_.misses() < before) save();
+}
+
 void ValveFlow::add_to_window(bool missed) {
+    others_ahead_ = 0;
     const int before = window_.misses();
     window_.add(1, missed ? 1 : 0);
     if (window_.misses() < before) save();
@@ -353,7 +370,9 @@ bool ValveFlow::has_lost_sight() const { return around().now > std::max(took_cha
 
 bool ValveFlow::has_way() const {
     const Instant now = around().now;
-    const auto is_usable = [now](const GatewayLink& link) { return link.ready && link.answering(now); };
+    const auto is_usable = [&](const GatewayLink& link) {
+        return link.ready && link.answering(now) && link.lag.least(Direction::down) <= spec().deadline;
+    };
     return routes_.any_from(now, around().gateways.with_link(is_usable));
 }
 
@@ -370,15 +389,14 @@ bool ValveFlow::may_take(Lookout& lookout) const {
     // It could not move the valve, and would only oust the controller that can as the split heals.
     if (!hears_enough_gateways()) return false;
     const Duration long_wire = around().gateways.long_wire();
-    const bool may = around().config.role == ControllerRole::primary ||
-                     lookout.passed(around().started + standby_courtesy + 2 * long_wire);
+    const bool may = is_primary() || lookout.passed(around().started + standby_courtesy + 2 * long_wire);
     const Instant listening_since = around().gateways.listening_since(around().now);
     return insisting() ? has_listened(lookout)
                        : may && charge_.vacant(lookout, listening_since, around().others, long_wire);
 }
 
 bool ValveFlow::has_let_a_primary_go_first(Lookout& lookout) const {
-    return around().config.role == ControllerRole::primary || insisting() ||
+    return is_primary() || insisting() ||
            lookout.passed(opened() + opening_courtesy + 2 * around().gateways.long_wire());
 }
 
@@ -429,7 +447,7 @@ void ValveFlow::take_charge() {
         const auto& [checkpoint, saved] = *predecessor_;
         const std::int64_t sent_since = charge_.sent_since(checkpoint.next_serial);
         accounts_.age_by_writer(saved, sent_since);
-        window_.add(sent_since, 0);
+        age_window(sent_since);
         inherit_ledger(saved);
         predecessor_.reset();
     }
@@ -540,8 +558,10 @@ Unsaved ValveFlow::unsaved() const {
 
 std::optional<Serial> ValveFlow::complete(SavedBudget& saving) {
     saving.own.miss_ages = window_.ages();
+    saving.own.later = static_cast<std::uint16_t>(std::clamp<std::int64_t>(others_ahead_, 0, window_messages));
+    saving.own.counted_to = is_primary() ? 1 : 0;
     accounts_.pass_on(saving);
-    aged_since_saving_ = 0;
+    aged_since_saving_ = saving.own.later;
     return reached_;
 }
 

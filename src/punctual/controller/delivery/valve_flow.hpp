@@ -72,6 +72,7 @@ private:
 
     /// It is open, and no planned exit has begun.
     [[nodiscard]] bool is_wanted() const { return is_open() && around().last_receipt == never; }
+    [[nodiscard]] bool is_primary() const { return around().config.role == ControllerRole::primary; }
     [[nodiscard]] bool insisting() const { return around().now < insisting_until_; }
     /// Whether it would have heard another controller's claims by now.
     bool has_listened(Lookout& lookout) const;
@@ -99,6 +100,8 @@ private:
     void hand_over_again(Lookout& lookout);
     /// A command has ended, and was a promised miss or not.
     void add_to_window(bool missed);
+    /// Other controllers have sent so many commands, and this one has turned so many of its own down.
+    void age_window(std::int64_t others, std::int64_t own = 0);
     /// Another controller has passed this one's own account on.
     void on_own_account(const Account& copy);
     /// The `nth` command since the last confirmed one, of those that are not yet counted. Null if there are fewer.
@@ -129,8 +132,10 @@ private:
     Instant last_confirmed_issued_ = long_ago;
     std::optional<Serial> reached_;  ///< This controller's next serial, when it was last in charge.
     MissWindow window_;              ///< This controller's own misses.
-    Accounts accounts_{Direction::down};
+    Accounts accounts_{Direction::down, is_primary()};
     std::int64_t aged_since_saving_ = 0;  ///< By the commands of other controllers.
+    /// By how many those are ahead of a primary's own, since it last counted one. See `Accounts`.
+    std::int64_t others_ahead_ = 0;
     /// The checkpoint of the last other controller to have been in charge, until this one is.
     std::optional<std::pair<wire::Checkpoint, SavedBudget>> predecessor_;
     std::string rival_name_;

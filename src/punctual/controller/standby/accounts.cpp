@@ -17,19 +17,25 @@ std::uint16_t aged(std::int64_t age, std::int64_t by) {
 void add_later(Account& account, std::int64_t messages, std::int64_t after_end) {
     account.later = aged(account.later, messages);
     if (account.gone_for) account.gone_for = aged(*account.gone_for, after_end);
-    if (account.later > oldest_age) account.miss_ages.clear();
 }
 
-int counted_in(const Account& account) {
-    const auto in_window = [&](std::uint16_t age) { return age + account.later <= oldest_age; };
+/// A primary has offered so many more commands.
+void add_offered(Account& account, std::int64_t commands) {
+    if (account.counted_to > 0) account.counted_to += static_cast<Serial>(commands);
+}
+
+int counted_in(const Account& account, std::int64_t most_later = window_messages) {
+    const std::int64_t later = std::min<std::int64_t>(account.later, most_later);
+    const auto in_window = [&](std::uint16_t age) { return age + later <= oldest_age; };
     return static_cast<int>(std::ranges::count_if(account.miss_ages, in_window));
 }
 
 /// How many messages have followed the misses that its writer could not save.
 std::uint16_t age_of_further(const Account& account) { return account.gone_for.value_or(0); }
 
-int further_in(const Account& account) {
-    return age_of_further(account) <= oldest_age ? std::max(account.if_cut_off, account.if_alarm) : 0;
+int further_in(const Account& account, std::int64_t most_later = window_messages) {
+    const std::int64_t age = std::min<std::int64_t>(age_of_further(account), most_later);
+    return age <= oldest_age ? std::max(account.if_cut_off, account.if_alarm) : 0;
 }
 
 std::vector<std::uint16_t> ages_in(const Account& account) {
@@ -40,7 +46,15 @@ std::vector<std::uint16_t> ages_in(const Account& account) {
 
 }  // namespace
 
-bool Accounts::is_empty(const Account& account) const { return further_in(account) == 0 && counted_in(account) == 0; }
+bool Accounts::is_empty(const Account& account) const {
+    const std::int64_t later = most_later(account, true);
+    return further_in(account, later) == 0 && counted_in(account, later) == 0;
+}
+
+std::int64_t Accounts::most_later(const Account& account, bool to_a_primary) const {
+    if (!to_a_primary || direction_ == Direction::up || account.counted_to == 0) return window_messages;
+    return static_cast<std::int64_t>(std::min<Serial>(account.counted_to - 1, window_messages));
+}
 
 bool Accounts::merge(const SavedBudget& saved, std::uint64_t instance) {
     bool news = false;
@@ -57,6 +71,7 @@ bool Accounts::merge(const Account& account) {
         if (account.stamp < known->stamp) return false;
         if (account.stamp == known->stamp) {
             if (account.later <= known->later) merged = *known;
+            if (direction_ == Direction::down) merged.counted_to = std::max(account.counted_to, known->counted_to);
             merged.if_cut_off = std::min(account.if_cut_off, known->if_cut_off);
             merged.if_stopped = std::min(account.if_stopped, known->if_stopped);
             merged.if_alarm = std::min(account.if_alarm, known->if_alarm);
@@ -101,6 +116,10 @@ void Accounts::age() {
     for (Account& account : accounts_) add_later(account, 1, 1);
 }
 
+void Accounts::on_offered() {
+    for (Account& account : accounts_) add_offered(account, of_primary_ ? 1 : 0);
+}
+
 void Accounts::age_by_writer(const SavedBudget& saved, std::int64_t commands) {
     for (Account& account : accounts_) {
         if (account.writer == saved.own.writer) {
@@ -110,6 +129,7 @@ void Accounts::age_by_writer(const SavedBudget& saved, std::int64_t commands) {
         // They followed an account's further misses only if their sender had found its writer gone.
         const Account copy = copy_in(saved, account.writer);
         add_later(account, commands, copy.gone_for && copy.stamp == account.stamp ? commands : 0);
+        if (saved.own.counted_to > 0) add_offered(account, commands);
     }
 }
 
@@ -144,17 +164,20 @@ void Accounts::forget_serials() {
 
 int Accounts::misses() const {
     int misses = 0;
-    for (const Account& account : accounts_) misses += counted_in(account) + further_in(account);
-    return misses;
+    for (const Account& account : accounts_) misses += counted_in(account, most_later(account, of_primary_));
+    return misses + assumed();
 }
 
 int Accounts::assumed() const {
     int misses = 0;
-    for (const Account& account : accounts_) misses += further_in(account);
+    for (const Account& account : accounts_) misses += further_in(account, most_later(account, of_primary_));
     return misses;
 }
 
 void Accounts::pass_on(SavedBudget& saving) {
+    for (Account& account : accounts_) {
+        if (counted_in(account, most_later(account, true)) == 0) account.miss_ages.clear();
+    }
     saving.others = accounts_;
     while (accounts_.size() > 1 && encoded(saving).size() > wire::max_checkpoint_bytes) {
         fold_oldest();

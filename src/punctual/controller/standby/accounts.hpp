@@ -13,9 +13,12 @@ namespace punctual::control {
 ///
 /// A valve's controllers send different commands, so their misses add up. Of a sensor, only the further misses are
 /// here: see `Succession`.
+///
+/// A primary's own record lacks its standby's commands, and must keep the window too. So to a primary, an earlier
+/// primary's misses are no older than the commands that primaries have offered since.
 class Accounts {
 public:
-    explicit Accounts(Direction direction) : direction_(direction) {}
+    explicit Accounts(Direction direction, bool of_primary = false) : direction_(direction), of_primary_(of_primary) {}
 
     /// Takes all of a checkpoint's accounts but this controller's. Returns true if any was news.
     bool merge(const SavedBudget& saved, std::uint64_t instance);
@@ -23,6 +26,8 @@ public:
     bool settle(const Others& others);
     /// This controller has sent a command.
     void age();
+    /// Its application has offered one, whether that is sent or not.
+    void on_offered();
     /// The checkpoint's writer went on to send this many commands without saving.
     void age_by_writer(const SavedBudget& saved, std::int64_t commands);
     /// The sensor has sent every reading below this serial. Returns true if further misses have left the window.
@@ -42,9 +47,12 @@ public:
 private:
     bool merge(const Account& account);
     [[nodiscard]] bool is_empty(const Account& account) const;
+    /// No more than so many messages count as having followed the account.
+    [[nodiscard]] std::int64_t most_later(const Account& account, bool to_a_primary) const;
     void fold_oldest();
 
     Direction direction_;
+    bool of_primary_;
     std::vector<Account> accounts_;  ///< In the order of their last news.
     std::uint64_t settled_by_ = 0;   ///< The version of `Others`.
 };

@@ -20,7 +20,8 @@ struct Account {
     /// The messages that have followed: a valve's successors' commands, or a sensor's readings. Its ages leave these
     /// out.
     std::uint16_t later = 0;
-    /// For a sensor, the serial up to which `later` is counted.
+    /// For a sensor, the serial up to which `later` is counted. For a valve, 0 unless its writer was a primary, and
+    /// then one more than the commands that primaries have offered since.
     Serial counted_to = 0;
     /// The messages since its writer was found gone. Until then it may be promising, so the further misses don't age.
     std::optional<std::uint16_t> gone_for;
