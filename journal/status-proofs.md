@@ -118,7 +118,7 @@ While a flow stays marked, its cause is brought up to date 2 s after the mark, a
 ### The budget
 
 A sensor's fastest rate is 15/16 of `min_period_ms`, since timers jitter, or any shorter gap that its device has just reported. So a flow with 30
-misses left and `min_period_ms` = 50 is marked after 1.36 s without news, or 1.31 s if it can have alarms. An outage needs 2 s at that rate, or at its present pace if a gateway has come or the plant has changed during its mark or in the 2 s + D before, but no more than three quarters of the budget, or six commands for a valve, and four while it is sent one every 250 ms or less often.
+misses left and `min_period_ms` = 50 is marked after 1.36 s without news, or 1.31 s if it can have alarms. An outage needs 2 s at that rate, but no more than three quarters of the budget, or six commands for a valve, and four while it is sent one every 250 ms or less often.
 A sensor that has returned with the smaller of these is marked again if an alarm begins before it has the larger.
 
 A reading that has overtaken another waits for it until that one is 1 s old, or twice as old as any has lately taken to come, but never past D or 5 s.

@@ -9,6 +9,9 @@
   A sensor at six times its rate would still overdraw. It was undone.
 - **Tried at the device.** To hold the excess back or refuse it does not help: a reading counts from when its application offers it, accepted or not. The device can tell that application, though, which went on holding `admitted`
   while its readings were dropped. It now says `degraded` from the fifth reading too many (`Grants.ASensorOverItsRateMarksItselfWithoutTheControllersWord`). The controller's window is overdrawn as before.
+- **Why no design can.** Let a flow be admitted at time t with b misses left, and let its radio fail then. Any design that admits a flow for more than an instant keeps it admitted for some time e > 0 without news.
+  The application offers b + 1 readings within e. Each is promised, since that goes by what the controller's application was told. Each counts, since a record has every message that was offered, accepted or not. None can arrive.
+  Neither end's conduct enters into this. Restarts that each bring a reading at once are the same case. Only a `send` that blocks its caller could slow the offers, and that stops the device's other flows and its relaying, and does not bind a program that restarts.
 - **Heard, and still overdrawn (fixed).** In swarm seed 1200738, three readings 32 ms apart arrived just before the silence, and the device's own word of that was lost. The controller went by the longest that their gaps could have been, about 80 ms.
   After two short gaps running it now goes by the shortest (`Budgets.ASensorWhoseLastReadingsShowedAnExcessKeepsItsWindow`, which had 52 misses of 20).
 - **Test.** `Budgets.LimitASensorOverItsRateOverdrawsItsWindowWhileItCannotBeHeard`, expected to fail.
