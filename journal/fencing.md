@@ -31,7 +31,7 @@ Three details matter.
 **The rule.** A term is a round and a rank. A takeover enters the round after the one that the valve is known to have *reached*, and outbids untried takeovers only by its rank. A valve obeys one term in each round.
 If it obeys A after B, B's round is below A's, and the valve had reached it before A took over. So A is the later, whatever news was lost.
 
-- A controller that the valve has obeyed knows that no other term of its round will be. It does not give way to one, and moves to the next round, since gateways keep the checkpoint of the highest term.
+- A controller that the valve has obeyed knows that no other term of its round will be, for as long as it hears the valve. It does not give way to one, and moves to the next round, since gateways keep the checkpoint of the highest term.
 - A new controller must know the valve's round, so gateways answer `Hello` with what they last heard of each valve. To wait for a heartbeat would cost each start up to 0.8 s.
 - A controller of 0.3.0 takes a valve again only when that shows a serial above its own. So a valve whose watchdog has fired moves beyond a term that it refuses.
 
@@ -52,4 +52,5 @@ A controller that hears of the restart takes the valve again at once, so that a 
 - About 24 takeovers in a row that never reach the valve use up a round's ranks. The next is a round ahead, and is stopped only by hearing the valve.
 - Two takeovers that outbid the same untried term on two sides of a split draw the same rank once in 4,096 times, and otherwise once in 32,768.
 - A valve can't obey a rival, restart and rejoin within 2 s.
-- To close a valve and open it again continues a term, and is no later takeover. A new round each time would use them up in weeks.
+- To close a valve and open it again with a majority continues a term, and is no later takeover. A new round each time would use them up in weeks.
+- A controller of 0.3.0 starts a round with each restart, so it can still outbid a later one.

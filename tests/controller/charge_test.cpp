@@ -57,6 +57,34 @@ TEST(Charge, GoesOnIfOnlyTheControllerThatItOutbidGotToTheValveFirst) {
     EXPECT_TRUE(may_follow(reached, second.use_serial()));
 }
 
+TEST(Charge, GivesWayWithinItsRoundIfTheValveMayHaveLostItsFlashSinceItWasHeard) {
+    Charge first(7);
+    Charge second(9);
+    first.take();
+    const Serial reached = first.use_serial() + 1;
+    first.on_valve(Instant{}, reached);
+    second.on_record(Instant{20s}, reached);
+    EXPECT_TRUE(first.on_claim(Instant{30s}, one_command(second) + 1, false));
+    EXPECT_FALSE(first.held());
+}
+
+TEST(Charge, ThatIsOpenedAgainWithoutAMajorityFencesAnUnheardTakeover) {
+    Charge cut_off(7);
+    Charge unheard(9);
+    const Serial reached = one_command(cut_off) + 1;
+    for (Charge* each : {&cut_off, &unheard}) each->on_valve(Instant{}, reached);
+    unheard.take();
+    cut_off.take(false);
+    EXPECT_FALSE(may_follow(cut_off.use_serial() + 1, unheard.use_serial()));
+}
+
+TEST(Charge, TakesNoReceiptOfItsOwnForARivals) {
+    Charge charge(7);
+    for (int command = 0; command < 2; ++command) charge.on_valve(Instant{10s}, one_command(charge) + 1);
+    Lookout lookout(Instant{10s} + 100ms);
+    EXPECT_TRUE(charge.vacant(lookout, Instant{}, Others{}));
+}
+
 /// Controllers restart, take over and command at random, and any news may or may not reach any of them.
 TEST(Charge, NoValveObeysAnEarlierTakeoverAfterALaterOneWhateverNewsIsLost) {
     struct Controller {

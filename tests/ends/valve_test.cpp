@@ -160,6 +160,15 @@ TEST_F(Commands, KnownIssueTheOnlyCommandOfANewControllerIsLostOnASlowFlash) {
     expect_known_issue(commands, {.right = testing::SizeIs(1), .at_worst = testing::IsEmpty()});
 }
 
+TEST_F(Commands, OfAControllerThatIsCutOffAreObeyedAfterASlowFlashHasCostItsFirst) {
+    join();
+    device_flash.before_fence = [&] { now += flow.deadline + 1ms; };
+    relay(issued(5 * serial_block));
+    root->send_command(now, flow.id, 5 * serial_block + 1, numbered(1), now + flow.deadline, {.cut_off = true});
+    run_for(100ms);
+    EXPECT_EQ(commands.size(), 1);
+}
+
 TEST_F(Commands, AreNotHandedOverAgainAfterARestart) {
     join();
     const Message message = issued(100);

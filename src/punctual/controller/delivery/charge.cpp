@@ -23,7 +23,7 @@ bool Charge::on_claim(Instant now, Serial next_serial, bool forfeit) {
     if (term_of(next_serial) < term_of(highest_)) return false;
     // Of two that drew the same term, the one that is behind gives way.
     if (next_ && next_serial < *next_) return false;
-    if (has_beaten(next_serial)) {
+    if (has_beaten(now, next_serial)) {
         on_record(now, next_serial);
         return false;
     }
@@ -38,18 +38,19 @@ void Charge::on_record(Instant now, Serial next_serial) {
     highest_ = std::max(highest_, next_serial);
     if (!next_ || term_of(next_serial) <= term_of(*next_)) return;
     // Gateways and other controllers go by the highest term.
-    if (has_beaten(next_serial)) return begin_term();
+    if (has_beaten(now, next_serial)) return begin_term();
     // Its writer has taken over, and its claims may still be on their way.
     next_.reset();
     rival_until_ = now + claim_life;
 }
 
-void Charge::on_valve(Instant now, Serial next_serial) {
+void Charge::on_valve(Instant now, Serial next_serial, Duration ago) {
     const bool has_moved = has_heard_valve_ && next_serial > valve_ && shows_a_command(next_serial);
     has_heard_valve_ = has_heard_valve_ || next_serial > 0;
     if (has_moved && !next_ && round_of(next_serial) >= round_of(highest_) && term_of(next_serial) != claimed_term_)
         rival_until_ = now + unheard_rival_life;
     on_fence(now, next_serial);
+    if (term_of(next_serial) == term_of(valve_)) shown_at_ = std::max(shown_at_, now - ago);
 }
 
 void Charge::on_fence(Instant now, Serial next_serial) {
@@ -71,7 +72,9 @@ void Charge::on_restart(bool may_have_successor) {
     if (may_have_successor) next_.reset();
 }
 
-bool Charge::has_beaten(Serial serial) const {
+bool Charge::has_beaten(Instant now, Serial serial) const {
+    // Since then, it may have lost its flash and obeyed that term.
+    if (now > shown_at_ + notice) return false;
     return next_ && term_of(valve_) == term_of(*next_) && round_of(serial) == round_of(valve_) &&
            term_of(serial) != term_of(valve_);
 }
@@ -85,9 +88,9 @@ bool Charge::vacant(Lookout& lookout, Instant listening_since, const Others& oth
            (!has_company || lookout.passed(listened + newcomers_courtesy + 4 * long_wire));
 }
 
-void Charge::take() {
+void Charge::take(bool has_majority) {
     const bool is_open = round_of(valve_) < round_of(highest_) || term_of(valve_) == term_of(highest_);
-    if (std::exchange(released_at_, std::nullopt) != highest_ || !is_open) return begin_term();
+    if (std::exchange(released_at_, std::nullopt) != highest_ || !is_open || !has_majority) return begin_term();
     next_ = first_ = highest_;
 }
 
@@ -99,6 +102,7 @@ void Charge::begin_term() {
     // about 24 takeovers in a row that never reach the valve.
     const Serial step = instance_ % (lowest % ranks == 0 ? ranks / 2 : ranks / 16);
     next_ = first_ = highest_ = first_serial_of(lowest + step);
+    claimed_term_ = term_of(highest_);
 }
 
 void Charge::release() {

@@ -23,8 +23,8 @@ public:
     bool on_claim(Instant now, Serial next_serial, bool forfeit);
     /// A checkpoint shows that this serial was reached.
     void on_record(Instant now, Serial next_serial);
-    /// The valve says that it accepts no serial below this.
-    void on_valve(Instant now, Serial next_serial);
+    /// The valve said, so long `ago`, that it accepts no serial below this.
+    void on_valve(Instant now, Serial next_serial, Duration ago = 0us);
     /// It has said so to a gateway, at some earlier time.
     void on_fence(Instant now, Serial next_serial);
     /// The valve may have restarted and forgotten a later controller. The charge ends unless none can have come.
@@ -34,8 +34,9 @@ public:
     /// One that has only begun to listen lets the others go first, for longer on a `long_wire`.
     bool vacant(Lookout& lookout, Instant listening_since, const Others& others, Duration long_wire = 0us) const;
     /// Starts a term, unless this controller was the last in charge and let go by itself. There are only a million
-    /// rounds, which an application that opens the valve for each command would use up in weeks.
-    void take();
+    /// rounds, which an application that opens the valve for each command would use up in weeks. Without a majority it
+    /// starts one all the same, since another controller may have taken the valve unheard.
+    void take(bool has_majority = true);
     void release();
 
     [[nodiscard]] bool held() const { return next_.has_value(); }
@@ -49,7 +50,7 @@ public:
 
 private:
     /// Whether this is a term that the valve will never obey, since it has obeyed this controller in the same round.
-    [[nodiscard]] bool has_beaten(Serial serial) const;
+    [[nodiscard]] bool has_beaten(Instant now, Serial serial) const;
     void begin_term();
 
     std::uint64_t instance_;
@@ -58,6 +59,7 @@ private:
     Serial highest_ = 0;
     Serial first_ = 0;  ///< Of the commands since the takeover, or since the valve's restart.
     Serial valve_ = 0;
+    Instant shown_at_ = long_ago;  ///< When the valve last showed the term of `valve_`.
     bool has_heard_valve_ = false;
     Serial claimed_term_ = 0;
     Serial outbid_term_ = 0;  ///< The highest that was known as this controller began its own.

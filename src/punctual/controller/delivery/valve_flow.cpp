@@ -167,7 +167,7 @@ bool ValveFlow::in_doubt(const Sent& next) const {
 
 void ValveFlow::on_arrival(Address /*gateway*/, const Arrival& receipt) {
     heard(receipt.sent_after);
-    charge_.on_valve(around().now, receipt.serial + 1);
+    charge_.on_valve(around().now, receipt.serial + 1, around().now - receipt.sent_after);
     const auto found = std::partition_point(sent_.begin(), sent_.end(),
                                             [&](const Sent& sent) { return sent.serial < receipt.serial; });
     if (found == sent_.end() || found->serial != receipt.serial || found->outcome || found->payload != receipt.payload)
@@ -193,7 +193,7 @@ void ValveFlow::set_unreadable(bool unreadable) {
 }
 
 void ValveFlow::on_proof(const Proof& proof) {
-    charge_.on_valve(around().now, proof.next_serial);
+    charge_.on_valve(around().now, proof.next_serial, around().now - proof.sent_after);
     const bool restarted = proof.boot && life_ && life_ != proof.boot->life;
     may_have_restarted_ = may_have_restarted_ || restarted || (has_lost_sight() && !charge_.obeyed());
     if (proof.boot) life_ = proof.boot->life;
@@ -451,7 +451,7 @@ void ValveFlow::take_charge() {
         inherit_ledger(saved);
         predecessor_.reset();
     }
-    charge_.take();
+    charge_.take(around().now <= around().gateways.majority_answered() + valve_memory);
     may_have_restarted_ = false;
     took_charge_ = around().now;
     rival_stranded_since_ = never;

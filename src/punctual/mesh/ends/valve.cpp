@@ -161,6 +161,7 @@ void Valve::hand_over(Instant now, const Command& command) {
         now = clock_.since(now);
         // The fence holds even if writing it has cost the command.
         if (now > command.expires) next_serial_ = command.serial + 1;
+        obeyed_term_ = term_of(command.serial);
     }
     if (now > command.expires) {
         context_.drops.on_drop(flow_.id, DropReason::late_at_handover);
