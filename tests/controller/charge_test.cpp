@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "punctual/core/random.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::control {
 namespace {
@@ -68,14 +69,22 @@ TEST(Charge, GivesWayWithinItsRoundIfTheValveMayHaveLostItsFlashSinceItWasHeard)
     EXPECT_FALSE(first.held());
 }
 
-TEST(Charge, ThatIsOpenedAgainWithoutAMajorityFencesAnUnheardTakeover) {
-    Charge cut_off(7);
+bool outlasts_an_unheard_takeover_if_reopened(bool has_majority) {
+    Charge reopened(7);
     Charge unheard(9);
-    const Serial reached = one_command(cut_off) + 1;
-    for (Charge* each : {&cut_off, &unheard}) each->on_valve(Instant{}, reached);
+    const Serial reached = one_command(reopened) + 1;
+    for (Charge* each : {&reopened, &unheard}) each->on_valve(Instant{}, reached);
     unheard.take();
-    cut_off.take(false);
-    EXPECT_FALSE(may_follow(cut_off.use_serial() + 1, unheard.use_serial()));
+    reopened.take(has_majority);
+    return !may_follow(reopened.use_serial() + 1, unheard.use_serial());
+}
+
+TEST(Charge, ThatIsOpenedAgainWithoutAMajorityFencesAnUnheardTakeover) {
+    EXPECT_TRUE(outlasts_an_unheard_takeover_if_reopened(false));
+}
+
+TEST(Charge, KnownIssueThatIsOpenedAgainWithAMajorityKeepsItsOldTerm) {
+    expect_known_issue(outlasts_an_unheard_takeover_if_reopened(true), {.right = true, .at_worst = false});
 }
 
 TEST(Charge, TakesNoReceiptOfItsOwnForARivals) {
