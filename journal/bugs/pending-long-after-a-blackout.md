@@ -1,9 +1,9 @@
-# Flows stay pending for up to 19 s
+# Flows stayed pending for up to 19 s
 
-**Found by** a tester, a model, in random fault runs at e561e183.
-
-**Showed:** S7 broke in 2 of 4 seeds: flows were pending for 11 to 19 s after opening.
-**Cause:** the one traced case came within a minute of a blackout of all gateways, which passes for a cold start.
-**Fix:** none yet.
-**Cost:** None.
-**Test:** none yet.
+- **Found by** a tester, a model, in random fault runs at e561e183.
+- **How it showed.** In 2 of 4 seeds, flows were pending for 11 to 19 s after opening, where 10 s is promised.
+- **Cause.** The one traced case came within a minute of a blackout of all gateways, which a new controller took for a cold start.
+- **Fix.** A sensor's report shows for how long it has been sending. Gateways take that for the plant's age if it is greater than their own.
+- **What remains.** Until the first report after a blackout, nothing tells it from a cold start. In a plant with no sensor, nothing ever does.
+- **Cost.** Where sensors are switched on long before the gateways, flows that are slow to join are refused for a while, and no longer pending.
+- **Test.** `Pulses.GiveThePlantsAgeOnceASensorHasShownThatItRanThroughTheGatewaysBlackout`.

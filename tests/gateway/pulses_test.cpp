@@ -21,6 +21,18 @@ TEST(Pulses, GiveThePlantsAgeThoughEveryGatewayHasRestartedInTurn) {
     EXPECT_LE(cluster.pulses.at(0).running_for, 1s);
 }
 
+TEST(Pulses, GiveThePlantsAgeOnceASensorHasShownThatItRanThroughTheGatewaysBlackout) {
+    for (const SendingLog& log : {SendingLog{.runs = {{50, 1s}, {200, 50ms}}}, SendingLog{.start = {{.ago = 60s}}}}) {
+        Cluster cluster(3);
+        ASSERT_LT(cluster.pulses.at(0).running_for, 30s);
+        cluster.act(1, [&](WiredSide& side, Instant now) {
+            side.on_proof(now, {.flow = sensor, .sent_after = now, .sending = log});
+        });
+        cluster.run_for(1s);
+        for (const auto& [gateway, pulse] : cluster.pulses) EXPECT_NEAR(to_seconds(pulse.running_for), 61, 0.5);
+    }
+}
+
 TEST(Pulses, TellOfAStepOnlyIfMostClocksTookIt) {
     Cluster cluster(3);
     cluster[1].clock_step = 1h;

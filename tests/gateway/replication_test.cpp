@@ -24,6 +24,23 @@ TEST(Replication, AReadingWaitsForASecondDisk) {
     EXPECT_EQ(cluster.handovers[0].disks, 2);
 }
 
+TEST(Replication, ASignOfLifeDoesNotWaitForSlowDisks) {
+    Cluster cluster(3);
+    cluster.hear(0);
+    cluster.run_for(1s);
+    EXPECT_TRUE(cluster.proofs.empty());
+    cluster[1].sync_time = cluster[2].sync_time = 800ms;
+    const Serial serial = cluster.hear(0);
+    cluster.run_for(250ms);
+    ASSERT_EQ(cluster.proofs.size(), 1);
+    EXPECT_EQ(cluster.proofs[0].next_serial, serial);
+    EXPECT_EQ(cluster.handovers.size(), 1);
+    cluster.run_for(2s);
+    EXPECT_EQ(cluster.proofs.size(), 1);
+    EXPECT_EQ(cluster.handovers.size(), 2);
+    EXPECT_THAT(cluster.handovers, all_on_two_disks);
+}
+
 TEST(Replication, PulsesTellASlowDiskFromOneStall) {
     Cluster cluster(3);
     cluster[1].sync_time = cluster[2].sync_time = 400ms;

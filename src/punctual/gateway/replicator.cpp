@@ -143,6 +143,15 @@ void Replicator::on_synced(Instant now, const BatchId& batch, Address disk) {
     retire_ended();
 }
 
+std::vector<Arrival> Replicator::take_held_up(Instant since) {
+    std::vector<Arrival> held_up;
+    auto flight = std::ranges::lower_bound(flights_, std::exchange(held_up_taken_to_, since), {}, &Flight::sealed_at);
+    for (; flight != flights_.end() && flight->sealed_at < since; ++flight) {
+        if (!flight->ended) held_up.insert(held_up.end(), flight->arrivals.begin(), flight->arrivals.end());
+    }
+    return held_up;
+}
+
 void Replicator::on_wakeup(Instant now) {
     if (now >= seal_at_) seal(now);
     if (now >= review_at_) review(now);

@@ -31,6 +31,9 @@ public:
     void add(Instant now, const std::vector<wire::HistoryRow>& rows, const std::optional<Writer>& writer);
     void on_synced(Instant now, const BatchId& batch, Address disk);
 
+    /// The arrivals that have waited for their disks since before this instant, each only once.
+    std::vector<Arrival> take_held_up(Instant since);
+
     void on_wakeup(Instant now);
     [[nodiscard]] Instant next_wakeup() const { return std::min(seal_at_, review_at_); }
     /// Until the second disk has synced, over the last few batches.
@@ -81,6 +84,7 @@ private:
     std::uint64_t first_number_ = 0;
     std::vector<Flight> spare_;  ///< For their buffers.
     Instant review_at_ = never;
+    Instant held_up_taken_to_ = Instant::min();
     Duration usual_wait_{};
     Duration mean_wait_{};
     double wait_variance_ms2_ = 0;

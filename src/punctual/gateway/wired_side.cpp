@@ -9,6 +9,18 @@ namespace {
 constexpr Duration share_period = 500ms;
 constexpr const char* mesh_page_prefix = "mesh/";
 
+/// What the arrival would have said as a heartbeat.
+Proof sign_of_life(const Arrival& arrival, const FlowSpec& flow) {
+    return {arrival.flow, arrival.serial + (flow.direction == Direction::down ? 1 : 0), arrival.sent_after};
+}
+
+/// For how long the sensor has run, at least.
+Duration least_age(const SendingLog& log) {
+    Duration sending{};
+    for (const SendingLog::Run& run : log.runs) sending += run.readings * run.gap;
+    return std::max(sending + log.since_last.value_or(0us), log.start ? log.start->ago : 0us);
+}
+
 }  // namespace
 
 WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& given_ports)
@@ -100,6 +112,10 @@ void WiredSide::Parts::tick(Instant now) {
     for (const LinkId link : clients.take_expired(now)) ports.wire.close(link);
     if (const auto rows = carried.take_orphans(now, clients); !rows.empty()) replicator.add(now, rows, std::nullopt);
     revocations.tick(now);
+    // A message stands in for its device's heartbeat, and a lease has no time to spare for slow disks.
+    for (const Arrival& arrival : replicator.take_held_up(now - beat_period)) {
+        if (const FlowSpec* flow = directory.find(arrival.flow)) clients.add(now, sign_of_life(arrival, *flow));
+    }
     const std::string not_ready = obstacle(now);
     for (const Clients::Client& client : clients.all()) {
         send_pulse(now, client, not_ready);
@@ -135,7 +151,8 @@ wire::ChangeProgress WiredSide::Parts::progress(Instant now) const {
             .cells = std::move(mesh.cells),
             .stranded = std::move(mesh.stranded),
             .channels = std::move(mesh.channels),
-            .declines_history = std::ranges::any_of(ring.others(), has_more)};
+            .declines_history = std::ranges::any_of(ring.others(), has_more),
+            .owes_hop_key = mesh.owes_hop_key};
 }
 
 void WiredSide::Parts::keep_block_of(const wire::Checkpoint& news) {
@@ -245,6 +262,11 @@ void WiredSide::on_proof(Instant now, const Proof& proof) {
     const FlowSpec* flow = parts_->directory.find(proof.flow);
     if (proof.boot && flow != nullptr)
         checked.boot = parts_->boots.on_report(now, flow->device, *proof.boot, proof.sent_after);
+    // A blackout of the gateways alone is no cold start.
+    if (proof.sending) {
+        const Duration age = std::min(least_age(*proof.sending), Parts::oldest_plant);
+        parts_->plant_started = std::min(parts_->plant_started, now - age);
+    }
     parts_->clients.add(now, checked);
 }
 
