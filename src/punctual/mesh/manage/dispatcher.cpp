@@ -111,6 +111,7 @@ void Dispatcher::review(Instant now, Instant reports_end) {
         return;
     if (std::optional<Layout> next = changeover_.review(now, !rounds_.empty())) {
         lists_changed_ = true;
+        awaits_urgent_plan_ &= next->starts == layout.starts;
         std::erase_if(rounds_, [](const auto& round) { return !round.second.absent; });
         return ports_.issue(now, {std::move(*next)});
     }
@@ -173,6 +174,7 @@ std::vector<Dispatcher::Job> Dispatcher::find_jobs(const std::vector<Repairs::Ne
                                digest(view_.lists.flows_of(devices)) != region.flows_digest ||
                                region.channels != view_.hardware.channels);
         job.work = outdated || need.whole_plan ? Work::replace : need.patch ? Work::extend : Work::none;
+        if (job.work == Work::replace) job.is_urgent |= awaits_urgent_plan_;
         for (const Repairs::Need& other : needs) {
             for (const Address leaver : other.newcomers) {
                 if (std::erase(devices, leaver) > 0) job.work = std::max(job.work, Work::extend);
@@ -182,6 +184,7 @@ std::vector<Dispatcher::Job> Dispatcher::find_jobs(const std::vector<Repairs::Ne
         for (const Address newcomer : need.newcomers)
             devices.insert(std::ranges::lower_bound(devices, newcomer), newcomer);
     }
+    awaits_urgent_plan_ |= std::ranges::any_of(jobs, &Job::is_urgent);
     lists_changed_ &= !may_replace;
     return jobs;
 }

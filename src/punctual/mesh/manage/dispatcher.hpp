@@ -81,6 +81,7 @@ private:
     std::set<Address> joined_since_drawn_;
     Instant last_survey_at_ = Instant::min();
     Repairs repairs_{view_};
+    bool awaits_urgent_plan_ = false;  ///< If that is overtaken on its way, the one that replaces it is urgent too.
     bool lists_changed_ = true;
     std::vector<Address> stranded_;
     std::map<std::uint64_t, Round> rounds_;  ///< All but one at most make standby plans.

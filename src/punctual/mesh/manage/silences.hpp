@@ -28,7 +28,8 @@ public:
 
     [[nodiscard]] bool contains(Instant now, Address device) const {
         const auto loss = lost_.find(device);
-        return loss != lost_.end() && now >= loss->second.at + time_to_restart;
+        // One that was complaining is more likely to be jammed or cut off, and needs the next plan most.
+        return loss != lost_.end() && now >= loss->second.at + time_to_restart && !complaining_.contains(device);
     }
     /// How many nodes last reported that they have no plan, or have lost one of its links.
     [[nodiscard]] std::size_t complaints() const { return complaining_.size(); }
