@@ -162,7 +162,8 @@ std::vector<Sink::Sealing> Sink::sealings(const Flow& flow, const Changes* chang
         for (const Meaning meaning : changes->meanings) add({deadline, meaning});
     }
     // Wrong terms give noise, which would fit in the end if they were tried on every message.
-    std::ranges::stable_partition(all, [&](const Sealing& each) { return each.terms == changes->likeliest; });
+    std::stable_partition(all.begin(), all.end(),
+                          [&](const Sealing& each) { return each.terms == changes->likeliest; });
     return all;
 }
 
