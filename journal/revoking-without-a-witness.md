@@ -9,7 +9,7 @@ It gets the same inputs whether the others are dead, or alive and have stored a 
 
 | option | verdict |
 |---|---|
-| Give commanders the readers' lease of 2 s | Tried: it is one condition in `Revocations::tick`, and the revoked commander of `CutOffGateway.LimitObeys*` was then refused. But so is every commander, whenever most gateways are dead or out of reach, and all valves fail safe. 0.3.0 promises the opposite |
+| Give commanders the readers' lease of 2 s | Tried: it is one condition in `Revocations::tick`, and the revoked commander of `CutOffGateway.KnownIssueObeys*` was then refused. But so is every commander, whenever most gateways are dead or out of reach, and all valves fail safe. 0.3.0 promises the opposite |
 | Let the valve refuse | It knows no clients. But a controller that takes the valve over fences the revoked one, if its command gets there |
 | Let clients that reach both sides carry the names | Not built. It does nothing in a whole partition, and a stolen commander could revoke all others for good |
 

@@ -977,7 +977,7 @@ TEST_F(Budgets, LimitAControllerThatStallsTellsItsApplicationNothing) {
     expect_known_issue(missed, {.right = testing::Le(20), .at_worst = testing::Le(32)});
 }
 
-TEST_F(Budgets, LimitDisksThatAllGoBackInTimeRefillABudget) {
+TEST_F(Budgets, KnownIssueDisksThatAllGoBackInTimeRefillABudget) {
     Seat& first = add({pressure});
     readings(200);
     const auto backup = checkpoints;

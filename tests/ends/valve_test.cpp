@@ -570,7 +570,7 @@ TEST_F(LyingRelay, ThatIsRevokedBringsNoCommandToAValveThatLacksTheNewHopKey) {
     EXPECT_GT(gateway.proofs.back().sent_after, now - 2s);
 }
 
-TEST_F(LyingRelay, LimitWithThePresentHopKeyMakesACommandLateByLessThanAStep) {
+TEST_F(LyingRelay, KnownIssueWithThePresentHopKeyMakesACommandLateByLessThanAStep) {
     int late = 0;
     for (int each = 0; each < 10; ++each) late += passes_on(2 * flow.deadline) ? 1 : 0;
     expect_known_issue(late, {.right = testing::Eq(0), .at_worst = testing::Le(10)});

@@ -117,7 +117,7 @@ TEST(CutOffGateway, StopsServingAReaderWithinTwoSeconds) {
 }
 
 // News can't cross a partition, and turning every commander away would stop the valves.
-TEST(CutOffGateway, LimitObeysARevokedCommanderThatIsConnectedUntilTheCutHeals) {
+TEST(CutOffGateway, KnownIssueObeysARevokedCommanderThatIsConnectedUntilTheCutHeals) {
     Cluster cluster(3, {}, commander);
     cluster.partition({0, cluster.client()});
     revoke_at(cluster, 2, "controller");

@@ -70,7 +70,7 @@ protected:
 
 TEST_F(AnothersAcknowledgement, CostsNoReadingThatHasTimeForTwoMoreFrames) { EXPECT_EQ(arrived_with(100ms, 1s), 1); }
 
-TEST_F(AnothersAcknowledgement, LimitCostsAReadingThatHasNoSuchTime) {
+TEST_F(AnothersAcknowledgement, KnownIssueCostsAReadingThatHasNoSuchTime) {
     expect_known_issue(arrived_with(1s, 120ms), {.right = testing::Eq(1), .at_worst = testing::Ge(0.9)});
 }
 
