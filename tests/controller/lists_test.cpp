@@ -137,7 +137,7 @@ protected:
         return directory.flows[number(valve)].spec.deadline;
     }
 
-    Seat& primary = add({valve}, {.name = "A"});
+    Seat& primary = add({valve}, {.name = "A", .refuses_beyond_limits = true});
 };
 
 TEST_F(CommandedValve, GetsNoDeadlineFromAStandbyThatItsControllerCannotKeep) {
@@ -212,11 +212,14 @@ TEST_F(CommandedValve, IsSentNoValueOutsideItsLimits) {
     primary.controller.propose(changed);
     run_for(2s);
     primary.results.clear();
+    const int budget = primary.controller.status(valve).budget_left;
     const PayloadFormat unlimited(directory.flows[number(valve)].spec, {valve});
-    for (const double value : {160.0, double{NAN}, 100.0}) {
-        primary.controller.send(valve, unlimited.pack({value}), primary.controller.now());
+    const Payload as_by_value_payload(unlimited.pack({160}), {.limits = ValueRange{}});
+    for (const Payload& payload : {as_by_value_payload, unlimited.pack({NAN}), unlimited.pack({100})}) {
+        primary.controller.send(valve, payload, primary.controller.now());
         run_for(250ms);
     }
+    EXPECT_EQ(primary.controller.status(valve).budget_left, budget - 2);
     const auto ends_as = [](CommandOutcome outcome) { return testing::Field(&CommandResult::outcome, outcome); };
     EXPECT_THAT(primary.results,
                 testing::ElementsAre(ends_as(CommandOutcome::not_sent), ends_as(CommandOutcome::not_sent),

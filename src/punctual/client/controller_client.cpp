@@ -36,6 +36,7 @@ ControllerConfig config_for(const Access& access, const ControllerOptions& optio
             .lateness = scheduling_delay,
             .mirror = options.mirror,
             .clock = options.clock->fresh(),
+            .refuses_beyond_limits = true,
             .prompt_receipts = options.prompt_receipts};
 }
 

@@ -12,8 +12,11 @@ PayloadFormat one_float(std::size_t bytes) {
 
 }  // namespace
 
-// These know no flow, and so no units: they pack and unpack bare bytes.
-Payload value_payload(float value, std::size_t bytes) { return {one_float(bytes).pack({value}), Label{}}; }
+// These know no flow, and so no units: they pack and unpack bare bytes. The open limits tell `send` that
+// the bytes are a value, which it may hold to its flow's.
+Payload value_payload(float value, std::size_t bytes) {
+    return {one_float(bytes).pack({value}), Label{.limits = ValueRange{}}};
+}
 
 float value_of(const Payload& payload) {
     return static_cast<float>(one_float(payload.size()).unpack({payload, Label{}}).numbers.front());

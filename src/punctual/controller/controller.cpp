@@ -147,18 +147,9 @@ CommandId Controller::send(FlowId flow, const Payload& payload, Instant issued) 
     const CommandId id{++logic_->commands};
     const Label label = label_to_send(payload.label, logic_->flows.labels().of(flow), directory().instruments, flow);
     // Bytes without a label were not packed from values, as a scenario's are not.
-    const bool has_limits = label.limits && payload.label.meaning != Meaning::unstated;
-    if (has_limits && !format_of(directory(), flow).refusal({payload, label}).empty()) {
-        logic_->around.notices.emplace_back(CommandResult{id,
-                                                          flow,
-                                                          {payload, label},
-                                                          CommandOutcome::not_sent,
-                                                          "it is outside the flow's min and max, or is no sound value",
-                                                          std::min(issued, now()),
-                                                          now()});
-    } else {
-        valve.send(id, {payload, label}, std::min(issued, now()));
-    }
+    const bool has_limits = logic_->around.config.refuses_beyond_limits && label.limits && payload.label != Label{};
+    const bool is_unsound = has_limits && !format_of(directory(), flow).refusal({payload, label}).empty();
+    valve.send(id, {payload, label}, std::min(issued, now()), is_unsound);
     logic_->flows.review(valve);
     if (valve.outran_checkpoint()) logic_->checkpoints.send();
     return id;

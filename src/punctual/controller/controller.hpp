@@ -32,6 +32,7 @@ struct ControllerConfig {
     /// For measuring needless refusals only: these flows are admitted where others would be refused, and never marked.
     std::vector<FlowId> forced;
     FreshClock clock;
+    bool refuses_beyond_limits = false;  ///< Whether `send` holds values to `min` and `max`, as every client does.
     bool prompt_receipts =
         false;  ///< Valves answer each command at once. Otherwise they save air by bundling receipts.
 };

@@ -60,11 +60,13 @@ bool comes_of_misses(Cause cause) {
 
 }  // namespace
 
-void ValveFlow::send(CommandId id, const Payload& payload, Instant issued) {
+void ValveFlow::send(CommandId id, const Payload& payload, Instant issued, bool is_unsound) {
     const Sent command{.id = id, .payload = payload, .issued = issued, .promised = admission().promised(issued)};
     last_issued_ = issued;
     accounts_.on_offered();
-    if (expects_gain_ && is_wanted() && awaiting_bid_.size() < max_unsettled) {
+    if (is_unsound) {
+        leave_unsent(command, DropReason::bad_value, "it is outside the flow's min and max, or is no sound value");
+    } else if (expects_gain_ && is_wanted() && awaiting_bid_.size() < max_unsettled) {
         awaiting_bid_.push_back(command);
         ++around().commands_in_flight;
     } else {
@@ -77,21 +79,23 @@ void ValveFlow::on_gain_known() {
     expects_gain_ = around().bids.stands(spec().id);
 }
 
-void ValveFlow::dispatch(Sent command, bool in_charge) {
-    const Instant issued = command.issued;
-    if (!in_charge || sent_.size() == max_unsettled) {
-        if (command.promised) {
-            add_to_window(true);
-            count_missed({issued, 1, 1});
-        } else {
-            age_window(0, 1);
-        }
-        if (admission().admitted()) silence().add(issued, Fate::missing);
-        around().drops.on_drop(spec().id, in_charge ? DropReason::over_rate : DropReason::fenced);
-        report(command, CommandOutcome::not_sent,
-               in_charge ? "too many commands await receipts" : "this controller is not in charge of the valve");
-        return;
+void ValveFlow::leave_unsent(const Sent& command, DropReason reason, std::string_view why) {
+    if (command.promised) {
+        add_to_window(true);
+        count_missed({command.issued, 1, 1});
+    } else {
+        age_window(0, 1);
     }
+    if (admission().admitted()) silence().add(command.issued, Fate::missing);
+    around().drops.on_drop(spec().id, reason);
+    report(command, CommandOutcome::not_sent, why);
+}
+
+void ValveFlow::dispatch(Sent command, bool in_charge) {
+    if (!in_charge) return leave_unsent(command, DropReason::fenced, "this controller is not in charge of the valve");
+    if (sent_.size() == max_unsettled)
+        return leave_unsent(command, DropReason::over_rate, "too many commands await receipts");
+    const Instant issued = command.issued;
     command.serial = charge_.use_serial();
     follow_pace(issued, 1);
     if (admission().admitted()) silence().add(issued, Fate::missing);

@@ -16,7 +16,8 @@ class ValveFlow final : public Flow {
 public:
     ValveFlow(Surroundings& around, const FlowSpec& spec) : Flow(around, spec), charge_(around.config.instance) {}
 
-    void send(CommandId id, const Payload& payload, Instant issued);
+    /// One that `is_unsound` is not sent, and counts as a miss.
+    void send(CommandId id, const Payload& payload, Instant issued, bool is_unsound);
     void take_over();
     /// The application is being told that it has the valve, or has just asked for it.
     void on_gain_known();
@@ -93,6 +94,7 @@ private:
     void set_unreadable(bool unreadable);
     /// Sends the commands that have waited for a bid, or turns them down if it has failed.
     void end_wait_for_bid(Lookout& lookout);
+    void leave_unsent(const Sent& command, DropReason reason, std::string_view why);
     void dispatch(Sent command, bool in_charge);
     /// Gives the command to a gateway, or ends it as not sent. Returns false if it waits for one that restarts.
     bool hand_over(Sent& sent);
