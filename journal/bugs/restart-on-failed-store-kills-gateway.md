@@ -20,5 +20,6 @@ A store that begins to hang after that last check, or as it is closed, holds the
 **Tests.** `test_failed_disk.py`: `test_a_restart_is_refused_*`, `test_a_restart_is_given_up_*`, `test_a_restart_that_is_caught_*` and `test_a_restart_outlasts_a_short_*`; `Standing.ADiskWhoseSyncHangsIsNotFitForARestart`. `test_known_issue_a_restart_outlasts_a_long_*` and `test_known_issue_a_restart_is_given_up_*` are expected to fail.
 
 **A long failure is now outlasted too.** The deputy serves for as long as the new program can't open the store. After a second it reads the folder and serves the metrics, and it takes further boot counts on its peers' record, which used to end it. A signal to stop ends both in order. A `place` that can't be read or written only makes the gateway join afresh.
+It tells them its last count before it ends (`DeputysCounts.*`). If it is cut off from all of them from then on, the next start may use those counts again, as after a disk that outstays its reserve.
 A store that hangs as it is closed can't be taken back, since its thread is stuck in the kernel. The gateway serves on with its peers' disks, `restart` says so after 5 s, and the restart ends once the disk answers.
 Tests: `test_a_restart_outlasts_a_long_failure_*`, `test_it_stops_in_order_*` and `test_it_serves_on_and_restarts_later_*`.

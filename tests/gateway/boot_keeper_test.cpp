@@ -110,5 +110,18 @@ TEST(BootCounts, AnyGatewayNamesADeviceThatHasGoneBackButNotForAReportThatWasOve
     EXPECT_GT(told(2, {9, 3}).value().safe_count, 9);
 }
 
+TEST(DeputysCounts, AreNotUsedAgainByTheNextStart) {
+    Cluster cluster(3);
+    const std::uint64_t stored = cluster[0].boots;
+    cluster.act(0, [](WiredSide& side, Instant now) { side.close_disk(now); });
+    cluster[0].boots = stored + 5;
+    cluster.run_for(2 * beat_period);
+    cluster.power_off(0);
+    cluster[0].boots = stored;
+    cluster.start(0);
+    cluster.run_for(2s);
+    EXPECT_GT(cluster[0].epoch, stored + 5);
+}
+
 }  // namespace
 }  // namespace punctual::testing

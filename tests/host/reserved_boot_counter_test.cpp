@@ -75,6 +75,7 @@ TEST_F(ReservedCount, LeavesTheDiskToTheNextStartOnceItIsGivenBack) {
     counter.write(10);
     counter.renew();
     EXPECT_EQ(counter.read(), 10);
+    EXPECT_TRUE(counter.is_unstored());
     EXPECT_EQ(disk.tries, tries);
     EXPECT_EQ(disk.value, 9);
 }

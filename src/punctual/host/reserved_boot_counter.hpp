@@ -27,7 +27,9 @@ public:
     /// Takes one more value, and gives back the rest of the reserve, so that the next start reads this one's last.
     /// Call it until it returns true. Then no other thread runs, and only the peers record higher values.
     bool give_back();
-    /// Undoes that, for a process that goes on after all. No other start may have read the counter.
+    /// Whether it has gone beyond what it left on the disk since then.
+    [[nodiscard]] bool is_unstored() const { return given_back_ && safe_ != value_; }
+    /// Undoes `give_back`, for a process that goes on after all. No other start may have read the counter.
     void take_back();
 
 private:

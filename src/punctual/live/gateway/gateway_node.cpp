@@ -217,6 +217,8 @@ void GatewayNode::leave() {
     radios_.let_go();
     const Buffer place = gateway_.leave(waker_.clock().now());
     loop.run_until([this] { return gateway_.drained(); }, parting_time);
+    // Only the peers can keep the next start from counts that are on no disk, and they are told at a beat.
+    if (boot_counter_.is_unstored()) loop.run_until([] { return false; }, 2 * beat_period);
     loop.poll();
     keep_dialled(folder_ / dialled_file, wire_.dialled_out_of_turn());
     keep_place(folder_ / place_file, place);
