@@ -26,5 +26,5 @@ A mark in a file may be of any age, which raised two cases. So each is kept with
 |---|---|---|
 | Gateways and every commander's folder go back, or are new | The plant ran on, or it was off | Only through devices that ran on, or readers. That is open. If those went back too, every byte is the same |
 | Every gateway has the stores of one other plant of 0.1.0, with the same lists | They are this plant's, or the other's | Not from their contents, since nothing in them depends on a key. Asking at every upgrade gets the same answer in both |
-| All gateways start blank from later folders, though only one had run | Its peer never started, or ran and was replaced too | No. The one disk that knew is gone, and a folder that never ran equals a fresh copy. Only the operator knows, and says so by leaving the peer its first folder |
+| All gateways start blank from later folders, though only one had run | Its peer never started, or ran and was replaced too | Only through devices, as above. The one disk that knew is gone, and a folder that never ran equals a fresh copy. Only the operator knows, and says so by leaving the peer its first folder |
 | Only lost disks saw their clocks be wrong | The lost rows bore right dates, or any others | No, by the gateways or by devices, which have no time of day. The loss is reported for the time at which the rows were really sampled |
