@@ -69,6 +69,6 @@ class StoppedChanges(SpreadTest):
             self.assertNotEqual(self.device_file(), former)
             apply.kill()
             apply.wait()
-        eventually(lambda: self.attempt("apply", self.plant, "--dry-run")[0]["differences"] == [])
+        eventually(lambda: not self.attempt("apply", self.plant, "--dry-run")[0]["differences"])
         self.copy("devices")
         eventually(lambda: self.readings("PT-1.PV"))
