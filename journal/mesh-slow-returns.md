@@ -16,7 +16,7 @@ A model traced those ten, four seeds that were known, and six that failed later.
 | [Network time changes its rate](bugs/network-time-changes-its-rate.md) | 3100194, 3100526 | devices follow sooner |
 | [Gateways keep the epoch and lose the plans](bugs/gateways-keep-the-epoch-and-lose-the-plans.md) | 3200080 | fixed |
 | [A new hop key shuts newcomers out](bugs/new-hop-key-shuts-newcomers-out.md) | 3100005 | fixed |
-| A fast valve's bundled receipts keep it from its trial | 3200045 | open |
+| [Bundled receipts keep a fast valve from its trial](bugs/bundled-receipts-keep-a-valve-from-its-trial.md) | 3200045 | fixed |
 | A device misses the survey, no gateway has an old one, and the first plan rests on the three links of its asks | 3100319 | open |
 
 A seed stands for its failure only at the commit where it was traced.

@@ -26,5 +26,28 @@ TEST_F(Readmission, WaitsWhileTheLatestReadingIsOlderThanTheBudgetLasts) {
     EXPECT_EQ(seat.state(pressure), FlowState::admitted);
 }
 
+TEST_F(Readmission, ComesToAFastValveWhoseBundledReceiptsOutlastWhatIsLeftOfItsBudget) {
+    FlowSpec& spec = directory.flows[number(valve)].spec;
+    spec.period = spec.min_period = 50ms;
+    Seat& seat = add({valve});
+    admit(seat, valve);
+    const auto run = [&](int commands) { repeat(commands, spec.period, [&](int /*turn*/) { command(seat); }); };
+    const auto in_a_crowd = [&] {
+        const auto gateway =
+            std::ranges::max_element(gateways, {}, [](const auto& one) { return one.commands.size(); });
+        return gateway->commands.back().handling.urgent ? 30ms : 900ms;
+    };
+    for (int outage = 0; outage < 10 && seat.state(valve) == FlowState::admitted; ++outage) {
+        receipt_delay = [] { return std::nullopt; };
+        run(8);
+        receipt_delay = in_a_crowd;
+        run(30);
+    }
+    ASSERT_EQ(seat.state(valve), FlowState::degraded);
+    ASSERT_EQ(seat.controller.status(valve).budget_left, 12);
+    run(600);
+    EXPECT_EQ(seat.state(valve), FlowState::admitted);
+}
+
 }  // namespace
 }  // namespace punctual::controller_test

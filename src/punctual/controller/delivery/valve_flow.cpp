@@ -147,8 +147,10 @@ bool ValveFlow::hand_over(Sent& sent) {
     } else {
         // A valve on trial needs the service that it would get if admitted, or it could never prove itself under load.
         const bool served = admission().admitted() || on_trial();
-        const bool urgent =
-            served && (around().config.prompt_receipts || pace().last() * (budget_left() - 1) < urgent_budget);
+        // No trial begins while receipts that are held for a bundle leave a budget's worth of commands unanswered.
+        const bool awaits_trial = !served && budget_left() >= reserve(budget()) && unanswered(budget_left()) != nullptr;
+        const bool is_pressed = around().config.prompt_receipts || pace().last() * (budget_left() - 1) < urgent_budget;
+        const bool urgent = awaits_trial || (served && is_pressed);
         const bool answers =
             sent.serial <= last_confirmed_ + outage_run || issued <= last_confirmed_issued_ + valve_memory;
         // The valve then checks that it has obeyed this term since it started.
