@@ -50,7 +50,7 @@ class SpreadTest(ServingTest):
     def spread(self) -> dict[str, subprocess.Popen[str]]:
         self.provision()
         self.metrics = self.free_port()
-        self.start("air", self.plant, "--folder", self.copy("air"))
+        self.air = self.start("air", self.plant, "--folder", self.copy("air"))
         self.start("devices", self.copy("devices"))
         self.gateways: dict[str, subprocess.Popen[str]] = {}
         for name in GATEWAYS:

@@ -1,5 +1,6 @@
 """Nothing that is done from a backup, or with folders that were left behind, undoes a renewal or a revocation."""
 import shutil
+import signal
 from collections.abc import Callable
 from pathlib import Path
 
@@ -76,6 +77,17 @@ class RetiredKeys(SpreadTest):
         self.restore_gateways_after(lambda: self.punctual("credential", "historian", "--revoke"))
         is_served = any(self.readings("--access", client) for _ in range(10))
         expect_known_issue(is_served, right=equal_to(False), at_worst=equal_to(True))
+
+    def test_a_device_is_not_called_removed_while_the_mesh_has_a_hop_key_that_it_knows(self) -> None:
+        self.spread()
+        self.air.send_signal(signal.SIGSTOP)
+        for file in self.plant.glob("*.csv"):
+            file.write_text("".join(row for row in file.read_text().splitlines(True) if "PT-3" not in row))
+        apply = self.start("apply", self.plant, "--wait=1")
+        self.assertIn("hop key that a revoked device knows", apply.communicate()[0])
+        self.assertEqual(apply.returncode, 1)
+        self.air.send_signal(signal.SIGCONT)
+        self.punctual("apply", self.plant)
 
     def test_a_renewal_from_a_backup_gives_devices_the_lists_in_force(self) -> None:
         self.spread()

@@ -391,10 +391,13 @@ void Change::await_channels(Outcome& outcome) {
 }
 
 void Change::await_hop_key(Outcome& outcome) {
+    // One that has been removed may still run, and never gets the key.
+    const std::set<std::string> listed = gateway_names(known_.directory);
     const auto has_it = [&] {
         bool is_known = false;
         for (const auto& [gateway, report] : administrator_.reports()) {
             if (!report.progress.lists || report.progress.lists->version < known_.directory.version) continue;
+            if (!listed.contains(gateway)) continue;
             if (report.progress.owes_hop_key) return false;
             is_known = true;
         }
