@@ -43,7 +43,7 @@ TEST_F(SensorsFlash, ThatFailsAtANewBlockSilencesTheFlowUntilItWorksAgain) {
     for (int count = 0; count < 5; ++count, run_for(1s)) device->send(now, sensor_flow.id, numbered(2));
     EXPECT_EQ(flash.value, block + 1);
     ASSERT_FALSE(gateway.arrivals.empty());
-    EXPECT_EQ(gateway.arrivals.back().serial, flash.value * serial_block + 4);
+    EXPECT_EQ(gateway.arrivals.back().serial, flash.value * serial_block + 5) << "the dropped reading leaves a gap";
 }
 
 }  // namespace

@@ -58,6 +58,23 @@ TEST_F(ClientsFolder, ShowsUpGatewaysThatAllStartFromTheirFirstFolders) {
     expect_a_loss_on_record(cluster);
 }
 
+TEST_F(ClientsFolder, ThatHasSeenABackupRunPutsOnlyThatTimeInDoubt) {
+    const UtcTime before = cluster.utc() - 4s;
+    stop();
+    const std::array originals{Backup{cluster[0].disk, cluster[0].boots}, Backup{cluster[1].disk, cluster[1].boots}};
+    for (const std::size_t gateway : {0, 1}) cluster[gateway].folder = wire::Folder::copied;
+    start();
+    const UtcTime drill = cluster.utc() - 3s;
+    for (const std::size_t gateway : {0, 1}) {
+        restore(cluster, gateway, originals.at(gateway));
+        cluster[gateway].folder = wire::Folder::own;
+    }
+    cluster.restart_client();
+    start();
+    EXPECT_EQ(loss_at(before), "");
+    EXPECT_NE(loss_at(drill), "");
+}
+
 TEST_F(ClientsFolder, CostsASoundPlantNothing) {
     stop();
     cluster.restart_client();

@@ -230,6 +230,18 @@ TEST_F(RestoredState, UsesNoBootCountAgainHoweverManyAKilledRunHadUsed) {
     EXPECT_GT(host::read_boot_count(counter), 500);
 }
 
+TEST_F(RestoredState, UsesNoBootCountAgainOfADeviceThatWasAddedDuringTheRun) {
+    const std::vector<DeviceEntry>& nodes = plant.directory.devices;
+    const std::vector<DeviceEntry> at_first(nodes.begin(), nodes.end() - 1);
+    const Path counter = host::boot_counter_path(state.devices(), nodes.back().address);
+    advance_boot_counts(state, at_first);
+    host::BootCounterFile(counter).write(5);
+    note_boot_counts(state, at_first);
+    restore();
+    advance_boot_counts(state, nodes);
+    EXPECT_GT(host::read_boot_count(counter), 5);
+}
+
 TEST_F(RestoredState, SkipsNoBootCountAfterAKillAlone) {
     const std::vector<DeviceEntry>& nodes = plant.directory.devices;
     const Path counter = host::boot_counter_path(state.devices(), nodes.back().address);

@@ -231,6 +231,16 @@ void StoreTracker::on_marks(Instant now, const std::vector<wire::StoreMark>& mar
             return loss.span.from == the_beginning && seen.date <= loss.span.to;
         };
         if (find_store(kept_.table, seen.mark.store) == nullptr && std::ranges::any_of(losses_, covers_it)) continue;
+        if (find_store(kept_.table, seen.mark.store) == nullptr && !kept_.doubt.blank) {
+            // Only its gateway's own disk can say when it ran, and the client tells that one too.
+            if (seen.mark.address != address_ && is_listed(seen.mark.address)) continue;
+            // It ran while this disk was off, as a backup does in a drill, so it took no earlier rows away.
+            if (seen.mark.address == address_ && seen.date >= kept_.doubt.span.from) {
+                const GoneStore gone{.span = kept_.doubt.span, .lost_with = copied_for_};
+                merge(kept_.table, StoreRecord{seen.mark.store, address_, name_, 0, gone});
+                retire_own_id();
+            }
+        }
         // The disk went back at an earlier start, and it is not known how far.
         if (seen.mark.store == kept_.id && !marks_.accounts_for(seen.mark) && seen.date < kept_.doubt.span.from)
             kept_.doubt.span.from = the_beginning;

@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <charconv>
+#include <set>
+
 #include "punctual/core/boot_margin.hpp"
 #include "punctual/host/boot_counter_file.hpp"
 #include "punctual/host/log_line.hpp"
@@ -59,8 +62,28 @@ bool with_copy(const StateFolder& state, const std::vector<DeviceEntry>& nodes, 
     }
 }
 
+/// With those that have a counter in the state folder, since `apply` may have added them.
+std::vector<DeviceEntry> with_added(const StateFolder& state, std::vector<DeviceEntry> nodes) {
+    std::set<Address> known;
+    for (const DeviceEntry& node : nodes) known.insert(node.address);
+    std::error_code absent;
+    const auto add_from = [&](const Path& folder, Role role) {
+        for (const Path& file : std::filesystem::directory_iterator(folder, absent)) {
+            const std::string name = file.filename();
+            std::uint16_t address = 0;
+            std::from_chars(name.data(), name.data() + name.size(), address);
+            if (file == host::boot_counter_path(folder, Address{address}) && known.insert(Address{address}).second)
+                nodes.push_back({folder.filename(), Address{address}, role});
+        }
+    };
+    add_from(state.devices(), Role::sensor);
+    for (const Path& folder : std::filesystem::directory_iterator(state.gateways(), absent))
+        add_from(folder, Role::gateway);
+    return nodes;
+}
+
 void follow(const DeviceEntry& /*node*/, const Path& counter, std::uint64_t& known) {
-    known = host::read_boot_count(counter);
+    known = std::max(known, host::read_boot_count(counter));
 }
 
 }  // namespace
@@ -85,14 +108,16 @@ void advance_boot_counts(const StateFolder& state, const std::vector<DeviceEntry
 
 void note_boot_counts(const StateFolder& state, const std::vector<DeviceEntry>& nodes) {
     with_copy(state, nodes, true, [&](const Path& copy, const Path& running) {
-        update_copy(state, nodes, copy, follow);
+        update_copy(state, with_added(state, nodes), copy, follow);
         remove(running);
     });
 }
 
 BootCountWatch::BootCountWatch(const StateFolder& state, const std::vector<DeviceEntry>& nodes, Duration period)
     : watching_(std::async(std::launch::async, [=, ended = ended_.get_future()] {
-          const auto note = [&](const Path& copy, const Path& /*running*/) { update_copy(state, nodes, copy, follow); };
+          const auto note = [&](const Path& copy, const Path& /*running*/) {
+              update_copy(state, with_added(state, nodes), copy, follow);
+          };
           for (bool works = true; ended.wait_for(period) == std::future_status::timeout;)
               works = with_copy(state, nodes, works, note);
       })) {}

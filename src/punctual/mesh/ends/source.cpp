@@ -109,8 +109,12 @@ void Source::report(Instant now, const std::optional<PathReport>& path) {
 void Source::send(Instant now, const Payload& payload) {
     set_meaning(now, payload.label.meaning);
     gap_ = now - std::exchange(offered_at_, now);
-    if (lacks_serials_ && !context_.blocks.allow(next_serial_))
+    if (lacks_serials_ && !context_.blocks.allow(next_serial_ + unnumbered_)) {
+        ++unnumbered_;
+        diary_.on_reading(now);
         return context_.drops.on_drop(flow_.id, DropReason::fenced);
+    }
+    next_serial_ += std::exchange(unnumbered_, 0);
     const bool over_rate = paid_until_ - now > burst_messages * flow_.min_period;
     if (over_rate && std::exchange(over_rate_until_, now + over_rate_memory) <= now) {
         // Each reading that is dropped before the controller knows is a promised miss.

@@ -61,6 +61,7 @@ private:
     FlowState told_state_ = FlowState::pending;
     Reporter reporter_;
     Serial next_serial_;
+    Serial unnumbered_ = 0;       ///< Readings dropped for want of a serial. A gap will show them as misses.
     bool lacks_serials_ = false;  ///< The flash has failed to store the block of the next.
     SendingDiary diary_;
     Instant paid_until_;  ///< When the readings so far would have been sent, at the fastest declared rate.
