@@ -52,6 +52,7 @@ struct Rig::DeviceSide final : Side<Carrier> {
 
 struct Rig::RootSide final : Side<RootCarrier> {
     using Side::Side;
+    void begin_parting(Instant /*now*/) override {}
     [[nodiscard]] Occasions occasions() const override { return rig.at_gateway; }
     void submit(Instant /*now*/, const Message& command) override {
         send([&rig = rig, got = rig.carried(command)] { rig.device_end_->on_command(rig.now, got); });
