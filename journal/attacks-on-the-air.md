@@ -51,3 +51,14 @@ At first those calls counted against the link when they failed, as they must onc
 
 Keys, deadlines, meanings and steps each multiplied a forger's chances, and only merged tags had a limit. One ration now covers them all: others than the likeliest are tried only while wrong guesses come no faster than
 a radio full of forgeries would bring them anyway. Not merging during a renewal was the first idea. It would have cost air, and mended only one of the four.
+
+## Cost
+
+The scoreboard's 17 small and drawn sites, one run each. The second row also has other fixes of that day, and the large plants were not run.
+
+| | mean share | priority 0 | loops held | broken |
+|---|---|---|---|---|
+| 726987eb | 0.883 | 0.987 | 0.812 | 0 |
+| b99101cf | 0.877 | 0.986 | 0.806 | 0 |
+
+Nine sites lost share and two gained. The worst went from 0.583 to 0.548, and gives 0.53 to 0.68 over five seeds. So a cost of half a point is possible, and its cause was not found.

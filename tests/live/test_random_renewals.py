@@ -89,9 +89,10 @@ class RandomRenewals(SpreadTest):
     def restore_gateway(self, name: str) -> None:
         """From the folder that it was first given, with its present credential."""
         self.stop_gateways(name)
+        credential = shutil.copy(self.machine(f"gateways/{name}/credential.pem"), self.scratch)
         shutil.rmtree(self.machine(f"gateways/{name}"))
         shutil.copytree(self.scratch / "first/gateways" / name, self.machine(f"gateways/{name}"))
-        self.copy_credentials(name)
+        shutil.copy(credential, self.machine(f"gateways/{name}"))
 
     def flows_heard(self) -> set[str]:
         return {reading["flow"] for reading in self.readings()}
