@@ -61,4 +61,4 @@ The scoreboard's 17 small and drawn sites, one run each. The second row also has
 | 726987eb | 0.883 | 0.987 | 0.812 | 0 |
 | b99101cf | 0.877 | 0.986 | 0.806 | 0 |
 
-Nine sites lost share and two gained. The worst went from 0.583 to 0.548, and gives 0.53 to 0.68 over five seeds. So a cost of half a point is possible, and its cause was not found.
+Nine sites lost share and two gained. The worst went from 0.583 to 0.548, and gives 0.53 to 0.68 over five seeds. So a cost of half a point is possible, and its cause was not found. On that site, the mean of those seeds is 0.577 with the naming of gaps and 0.574 without.

@@ -125,17 +125,27 @@ protected:
     void expect_unchanged() const {
         recall_renewals(state);
         EXPECT_EQ(StateKeys(state).renewed.version, 0);
-        EXPECT_TRUE(revoked_clients(state).empty());
-        EXPECT_EQ(known_numbering(state).directory.version, 1);
     }
 };
 
-TEST_F(AfterARehearsal, TheOriginalTakesNothingFromItEvenIfItIsThenRestoredOrMoved) {
+TEST_F(AfterARehearsal, TheOriginalTakesNoKeysFromItEvenIfItIsThenRestoredOrMoved) {
     expect_unchanged();
     restore();
     expect_unchanged();
     copy_to("new disk");
     expect_unchanged();
+}
+
+// The copy may have been the real plant, on a disk that has since been lost.
+TEST_F(AfterARehearsal, ItsRevocationsAndNumbersCountInTheOriginal) {
+    expect_unchanged();
+    EXPECT_TRUE(revoked_clients(state).contains("dcs"));
+    EXPECT_EQ(known_numbering(state).directory.version, 2);
+}
+
+TEST_F(AfterARehearsal, KnownIssueThatWasTheRealPlantTheOriginalHasRetiredKeys) {
+    recall_renewals(state);
+    expect_known_issue(StateKeys(state).renewed.version == 0, {.right = false, .at_worst = true});
 }
 
 // It looks like a plant that has moved, and whose backup is put in the old place.

@@ -100,4 +100,14 @@ std::vector<Path> followed_records(const StateFolder& state, std::string_view ki
     return records;
 }
 
+std::vector<Path> all_records(const StateFolder& state, std::string_view kind, std::string_view extension) {
+    std::vector<Path> records = followed_records(state, kind, extension);
+    std::error_code none;
+    for (const Path& place : fs::directory_iterator(outside_copy(state, "places", "").value_or(Path()), none)) {
+        const Path record = record_of(state, place.filename(), kind, extension).value();
+        if (fs::exists(record, none) && std::ranges::count(records, record) == 0) records.push_back(record);
+    }
+    return records;
+}
+
 }  // namespace punctual::live

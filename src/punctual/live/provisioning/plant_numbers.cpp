@@ -47,7 +47,7 @@ Numbering known_numbering(const StateFolder& state) {
     require_sources(state);
     Numbering numbering = load_numbering(state.root / numbering_file);
     for (int format = numbering_format(); format >= last_shared_format; --format) {
-        for (const Path& copy : followed_records(state, "numbering", extension_of(format))) {
+        for (const Path& copy : all_records(state, "numbering", extension_of(format))) {
             Numbering outside = load_numbering(copy);
             // One that clashes is of another copy of the folder, and not of a later time of this one.
             if (outside.directory.version > numbering.directory.version &&

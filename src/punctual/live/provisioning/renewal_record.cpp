@@ -119,7 +119,18 @@ void recall_renewals(const StateFolder& state) {
             record_keys(state, recorded);
         }
     }
-    record_keys(state, StateKeys(state).renewed);
+    const StateKeys keys(state);
+    record_keys(state, keys.renewed);
+    const std::uint32_t authority = net::facts_of(net::Credential{net::read_file(state.authority())}).authority;
+    for (const Path& folder : all_records(state, record_kind, "")) {
+        if (keys_in_copy(folder, keys.founding).version <= keys.renewed.version &&
+            read_oldest_authority(folder) <= authority)
+            continue;
+        host::log_line(
+            fmt::format("a copy of this state folder has retired the keys or authority that this one still uses. If "
+                        "the plant ran from that copy, renew them again. If it was a rehearsal, delete {}",
+                        folder.string()));
+    }
 }
 
 }  // namespace punctual::live

@@ -106,7 +106,7 @@ void add_revoked(const Path& file, const std::set<std::string>& names) {
 
 std::set<std::string> revoked_clients(const StateFolder& state) {
     std::set<std::string> names = read_revoked(state.root / revoked_file);
-    for (const Path& copy : followed_records(state, "revoked", ".txt")) names.merge(read_revoked(copy));
+    for (const Path& copy : all_records(state, "revoked", ".txt")) names.merge(read_revoked(copy));
     std::error_code none_yet;
     for (const Path& gateway : fs::directory_iterator(state.gateways(), none_yet)) {
         try {
