@@ -6,7 +6,8 @@
 
 **Cause.** `apply` wrote the folders on its observer's loop.
 
-**Fix.** It writes them on another thread.
+**Fix.** It writes them on another thread. The script then showed a second cause: the sensor had its new deadline seconds before the gateways, which could not open its readings.
+So lists that change a sensor's deadline now go to the gateways before the folders are written.
 
 **Cost.** None.
 

@@ -6,7 +6,7 @@
 
 **Cause.** `apply.trial` counted whenever the row in force was harder than the one in the note.
 
-**Fix.** The note also has the row that was tried, and counts only while just that row is in force.
+**Fix.** The note also has the row that was tried, and counts only while just that row is in force. A start of the plant deletes the note, since a tester found that it still counted if that row was forced afterwards.
 
 **Cost.** The note has version 2, and one of 0.3.0 is ignored.
 

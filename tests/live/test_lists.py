@@ -205,6 +205,7 @@ class Lists(ServingTest):
             self.finish(run, interrupt=True)
             run = self.run_plant()
             self.assertNotIn("61.5", self.listed())
+            self.assertFalse((self.state / "apply.trial").exists())
         self.punctual("apply", self.plant, "--watch", "6")
         self.assertIn("61.5", self.listed())
 

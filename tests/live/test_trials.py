@@ -36,7 +36,7 @@ class Trials(ServingTest):
 
     def test_a_slow_state_folder_fails_no_trial(self) -> None:
         self.run_plant()
-        (self.plant / "flows.csv").write_text(FLOWS.replace("PT-1,up,200", "PT-1,up,100"))
+        (self.plant / "flows.csv").write_text(FLOWS.replace("PT-1,up,200,500", "PT-1,up,100,450"))
         slow = self.state / "clients/slow/addresses.toml"
         slow.parent.mkdir()
         os.mkfifo(slow)

@@ -101,6 +101,15 @@ void require_majority(const live::GatewayLists& lists, const Directory& known, b
         fmt::join(unread, ", "), may_recall ? fmt::format(", or with {}'s row put back", open->gateway) : ""));
 }
 
+bool changes_a_sensors_deadline(const Directory& before, const Directory& after) {
+    std::map<FlowId, Duration> deadlines;
+    for (const FlowEntry& flow : before.flows) deadlines[flow.spec.id] = flow.spec.deadline;
+    return std::ranges::any_of(after.flows, [&](const FlowEntry& flow) {
+        const auto old = deadlines.find(flow.spec.id);
+        return flow.spec.direction == Direction::up && old != deadlines.end() && old->second != flow.spec.deadline;
+    });
+}
+
 std::string in_words(const std::optional<Position>& position) {
     return position ? fmt::format("({}, {})", position->x_m, position->y_m) : "(none)";
 }
@@ -363,8 +372,7 @@ void Change::open_trial(const std::vector<std::size_t>& rows) const {
 
 void Change::close_trial() {
     left_on_trial_.clear();
-    const live::Path file = state_.root / OpenTrial::file;
-    if (fs::remove(file)) net::sync_folder_of(file);
+    live::close_trial(state_);
 }
 
 void Change::note_ungranted() const {
@@ -522,12 +530,15 @@ void Change::put_in_force(Outcome& outcome, const std::optional<GatewayStep>& st
     // The version is higher too if a change was cut short between the devices' files and the gateways.
     if (!std::exchange(files_outdated_, false) && next.directory.version == trial_.directory().version)
         return trial_.keep_watching_during([&] { live::save_numbering(state_, known_ = next); });
-    Directory written;
+    // A reading is sealed with its deadline, and gateways can open it only with one that they have known.
+    const bool gateways_first = !step && changes_a_sensors_deadline(in_force_, next.directory);
     trial_.keep_watching_during([&] {
-        live::save_numbering(state_, known_);
         net::write_private_file(state_.root / rollout_file, "", net::Sync::no);
-        written = write_folders(state_, std::move(plant));
+        live::save_numbering(state_, gateways_first ? next : known_);
     });
+    if (gateways_first) roll_out(administrator_, next.directory);
+    Directory written;
+    trial_.keep_watching_during([&] { written = write_folders(state_, std::move(plant)); });
     outcome.rollout = roll_out(administrator_, written);
     fs::remove(state_.root / rollout_file);
     known_ = next;

@@ -36,6 +36,7 @@ public:
             fmt::print(stderr, "{}\n", held);
         live::provision(lease.folder(), plant, addresses,
                         recover_ && running.gateways.empty() ? live::Stores::lost : live::Stores::kept);
+        if (running.gateways.empty()) live::close_trial(lease.folder());
         live::note_origin(lease.folder(), options_.plant.folder);
         live::note_settings(lease.folder(), options_.plant.folder, options_.plant.overrides);
         live::keep_revoked_copy(lease.folder());

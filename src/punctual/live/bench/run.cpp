@@ -136,6 +136,7 @@ Report run_plant(const RunSettings& settings, Plant plant, const Scenario& scena
         for (const std::string& held : hold_back(state, running, plant, addresses)) host::log_line(held);
     }
     provision(state, plant, addresses);
+    if (running.gateways.empty()) close_trial(state);
     note_origin(state, settings.plant_folder);
     note_settings(state, settings.plant_folder, settings.overrides);
     keep_revoked_copy(state);

@@ -86,6 +86,11 @@ bool has_open_trial(const StateFolder& state) {
     return exists(file) && net::read_file(file).starts_with(OpenTrial::heading);
 }
 
+void close_trial(const StateFolder& state) {
+    const Path file = state.root / OpenTrial::file;
+    if (remove(file)) net::sync_folder_of(file);
+}
+
 std::map<FlowId, FlowSpec> discount_open_trial(const StateFolder& state, Directory& in_force) {
     std::map<FlowId, FlowSpec> on_trial;
     if (!has_open_trial(state)) return on_trial;

@@ -35,6 +35,8 @@ struct OpenTrial {
 
 /// A note of 0.3.0 does not count, since it does not say what was tried.
 bool has_open_trial(const StateFolder& state);
+/// Call it once the folders have the result, as they do after `hold_back` and `provision` on a stopped plant.
+void close_trial(const StateFolder& state);
 /// Puts back the rows that an `apply` has left on trial, since they were never granted. Returns them as they were
 /// tried.
 std::map<FlowId, FlowSpec> discount_open_trial(const StateFolder& state, Directory& in_force);
