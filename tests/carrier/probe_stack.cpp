@@ -46,6 +46,7 @@ struct ProbeRoot final : Silent<RootCarrier> {
         probe.heard.push_back({now, gateway, {bytes.begin(), bytes.end()}});
     }
 
+    void begin_parting(Instant /*now*/) override {}
     void go_on_air(Instant /*now*/, bool /*new_life*/) override {}
     void set_serving(Instant /*now*/, bool /*serving*/) override {}
     [[nodiscard]] bool cell_is_stranded(Instant /*since*/) const override { return false; }
