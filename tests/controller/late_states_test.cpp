@@ -22,6 +22,18 @@ struct LateStates : testing::Test, Bench {
         }
         return now - began;
     }
+    Duration time_to_mark_a_total_loss(Duration period) {
+        FlowSpec& spec = spec_of(level);
+        spec.period = spec.min_period = period;
+        spec.q = 0.8;
+        const Seat& seat = add({level});
+        repeat(300, period, [&](int) { sample(level); });
+        EXPECT_EQ(seat.state(level), FlowState::admitted);
+        return time_to_change(seat, level, 50ms, [&](int i) {
+            if (i % (period / 50ms) == 0) sample(level, std::nullopt);
+            if (i % 24 == 23) prove(level);
+        });
+    }
     Duration trial_after_a_second(const std::function<void()>& outage) {
         Seat& seat = add({pressure});
         admit(seat, pressure);
@@ -34,17 +46,23 @@ struct LateStates : testing::Test, Bench {
 };
 
 TEST_F(LateStates, ASensorThatIsHeardButLosesEveryReadingIsMarkedWithinTwoSeconds) {
-    FlowSpec& spec = spec_of(level);
-    spec.period = spec.min_period = 400ms;
-    spec.q = 0.8;
-    const Seat& seat = add({level});
-    repeat(300, spec.period, [&](int) { sample(level); });
-    ASSERT_EQ(seat.state(level), FlowState::admitted);
-    const Duration took = time_to_change(seat, level, 50ms, [&](int i) {
-        if (i % 8 == 0) sample(level, std::nullopt);
-        if (i % 24 == 23) prove(level);
-    });
-    EXPECT_LE(took, 2s);
+    EXPECT_LE(time_to_mark_a_total_loss(400ms), 2s);
+}
+
+TEST_F(LateStates, KnownIssueASlowerSensorThatLosesEveryReadingIsMarkedUpToItsDeadlineLate) {
+    const Duration took = time_to_mark_a_total_loss(600ms);
+    expect_known_issue(to_ms(took), {.right = Le(2000), .at_worst = Le(2000 + to_ms(spec_of(level).deadline))});
+}
+
+TEST_F(LateStates, KnownIssueAFlowStaysPendingAfterABlackoutUntilASensorReports) {
+    Seat& before = add({valve});
+    admit(before, valve);
+    before.running = false;
+    for (FakeGateway& gateway : gateways) gateway.running = false;
+    run_for(5s);
+    for (FakeGateway& gateway : gateways) gateway.running = true;
+    const Duration took = time_to_change(add({valve, level}), level, 1s, [](int) {});
+    expect_known_issue(to_seconds(took), {.right = Le(10), .at_worst = Le(46)});
 }
 
 TEST_F(LateStates, ReadingsThatSuddenlyTakeMostOfALongDeadlineAreNotTakenForLost) {
