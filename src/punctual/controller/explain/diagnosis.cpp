@@ -100,7 +100,10 @@ Diagnosis diagnose(const Symptom& symptom, const FlowSpec& spec, const Surroundi
     // Gateways that are still silent well after the controller's own pause are at fault themselves.
     const bool stalled = around.now < around.stall_ended + notice || (before.stall && around.gateway_trouble == none);
     if (cause == no_gateway && stalled) return {.stall = around.stall};
-    if (cause == no_replica) return {.without_disk = around.gateway_states.without_disk(around.now, around.gateways)};
+    if (cause == no_replica) {
+        return {.without_disk = around.gateway_states.without_disk(around.now, around.gateways),
+                .none_ready = around.gateways.doubt(around.now) != none};
+    }
     if (!is_of_the_path(cause) && cause != never_heard && cause != device_silent && cause != on_trial) return {};
     if (const auto fault = fault_of(symptom, spec, around)) return {.fault = fault};
 
