@@ -498,7 +498,10 @@ Duration BatchLog::sync_time(Instant now) const {
 }
 
 Duration BatchLog::least_sync_time(Instant now) const {
-    return std::min(last_write_took_, std::max(write_before_took_, now - writing_since_.value_or(now)));
+    // Flows must be marked within 2 s, so a stall that has lasted this long can't wait for a second sync.
+    constexpr Duration longest_stall = 1600ms;
+    const Duration under_way = now - writing_since_.value_or(now);
+    return under_way > longest_stall ? under_way : std::min(last_write_took_, std::max(write_before_took_, under_way));
 }
 
 wire::DiskHealth BatchLog::health_as_keeper(Instant now) const {

@@ -121,7 +121,7 @@ public:
     [[nodiscard]] wire::DiskHealth health_as_keeper(Instant now) const;
     /// The mean of the last few syncs, or the age of one under way that has stalled.
     [[nodiscard]] Duration sync_time(Instant now) const;
-    /// The shorter of the last two syncs. One that is under way counts once it raises that.
+    /// The shorter of the last two syncs. One that is under way counts once it raises that, or alone if it hangs.
     [[nodiscard]] Duration least_sync_time(Instant now) const;
     [[nodiscard]] const std::optional<std::string>& error() const { return error_; }
 
