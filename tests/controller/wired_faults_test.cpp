@@ -85,6 +85,18 @@ TEST_F(WiredFaults, ASlowSensorIsMarkedAsSoonAsNoTwoDisksAreFastEnough) {
     EXPECT_EQ(seat.state(level), FlowState::admitted);
 }
 
+TEST_F(WiredFaults, TheDiskOfAGatewayThatIsNotHeardCountsUntilReadingsWait) {
+    Seat& seat = add({level});
+    admit(seat, level);
+    seat.deaf_to = {LinkId{2}};
+    gateways[1].disk = {.sync = 400ms, .least_sync = 400ms};
+    heartbeats(5s);
+    EXPECT_THAT(seat.marks(level), testing::IsEmpty());
+    gateways[0].disk.wait = 400ms;
+    run_for(300ms);
+    EXPECT_EQ(seat.controller.status(level).cause, Cause::slow_disk);
+}
+
 TEST_F(WiredFaults, HeartbeatsThroughAGatewayThatCanStoreNothingKeepNoFlowAdmitted) {
     Seat& seat = add({level});
     admit(seat, level);

@@ -11,13 +11,20 @@ public:
     bool beat(Instant now, const GatewayLinks& gateways) {
         std::vector<Duration> syncs;
         Duration longest_wire{};
+        Duration longest_wait{};
         for (const GatewayLink& link : gateways.all()) {
             if (!link.prompt(now)) continue;
             if (link.disk.error.empty()) syncs.push_back(link.disk.least_sync);
+            longest_wait = std::max(longest_wait, link.disk.wait);
             longest_wire = std::max({longest_wire, link.lag.least(Direction::up), link.lag.least(Direction::down)});
         }
         std::ranges::sort(syncs);
         second_disk_ = syncs.size() < 2 ? 0us : syncs[1];
+        // A gateway that only this controller has lost may lend the others a fast disk. Their readings' waits show
+        // that.
+        const auto is_heard = gateways.with_link([now](const GatewayLink& link) { return link.prompt(now); });
+        if (!std::ranges::all_of(gateways.quorum().voters(), is_heard))
+            second_disk_ = std::min(second_disk_, longest_wait);
         const Duration longest = longest_wire + second_disk_;
         if (std::chrono::abs(longest - reviewed_) < least_change + reviewed_ / 8) return false;
         reviewed_ = longest;
