@@ -46,7 +46,7 @@ struct Diagnosis {
     std::optional<Address> silent;      ///< The last silent device on the way up.
     std::optional<Duration> stall;      ///< The controller heard no gateway because it did not run for this long.
     std::vector<Address> without_disk;
-    bool none_ready = false;  ///< No gateway reaches two disks. Otherwise `no_replica` is for want of a majority.
+    bool none_ready = false;        ///< No gateway reaches two disks. Otherwise `no_replica` is for want of a majority.
     std::vector<Suspect> suspects;  ///< The likeliest first.
 
     bool operator==(const Diagnosis&) const = default;
