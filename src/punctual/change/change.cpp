@@ -411,7 +411,14 @@ void Change::await_hop_key(Outcome& outcome) {
         }
         return is_known;
     };
-    if (outcome.unfinished.empty() && !await_mesh("to take a hop key that no revoked device knows", has_it))
+    if (!outcome.unfinished.empty() || await_mesh("to take a hop key that no revoked device knows", has_it)) return;
+    // It may only have been stopped before any gateway had reported on the last version.
+    const auto owes_it = [](const auto& report) { return report.second.progress.owes_hop_key; };
+    const auto is_revoked = [&](const DeviceEntry& before) {
+        const auto now = std::ranges::find(known_.directory.devices, before.address, &DeviceEntry::address);
+        return now == known_.directory.devices.end() || now->hardware != before.hardware;
+    };
+    if (std::ranges::any_of(administrator_.reports(), owes_it) || std::ranges::any_of(running_.devices, is_revoked))
         outcome.unfinished = "The mesh still uses a hop key that a revoked device knows. It goes on by itself";
 }
 
