@@ -176,7 +176,7 @@ Duration Changeover::settling_time(const Change& change, const Progress& progres
 }
 
 /// Such a plan would cut off the devices that have joined since it was made, or lack routes for new flows.
-bool Changeover::is_overtaken(const Change& change, std::size_t devices) const {
+bool Changeover::is_overtaken(Instant now, const Change& change, std::size_t devices) const {
     const Layout& layout = view_.deployment.layout();
     const auto can_run = [&](const Region& region) { return view_.can_run(region); };
     if (change.kind != Change::Kind::next || layout.regions.empty() || !std::ranges::all_of(layout.regions, can_run))
@@ -188,6 +188,10 @@ bool Changeover::is_overtaken(const Change& change, std::size_t devices) const {
         std::ranges::all_of(change.regions, [&](const Region& region) { return change.ends(region.name); });
     const bool is_cheap = keeps_regions && !change.is_urgent && devices_for_a_gateway(change, devices) <= few_callers;
     const auto has_joined_since = [&](Address device) {
+        // The plan goes round it, perhaps over links that hardly work.
+        if (is_cheap &&
+            view_.silences.has_returned(now, device, view_.time.mapping.to_local(issued_at(change.edition))))
+            return true;
         const Part* part = view_.deployment.find(device);
         if (part == nullptr || part->version <= change.edition) return false;
         const Part* next = view_.deployment.find(change.edition, device);
@@ -272,7 +276,7 @@ std::optional<Layout> Changeover::review(Instant now, bool is_planning) {
             watch.nearly_all_at = std::min(watch.nearly_all_at, now);
         // Devices that have restarted don't know which plan to go back to.
         const bool is_forgotten = change.kind == Change::Kind::comeback && watch.nearly_all_at == never;
-        const bool is_dropped = is_forgotten || is_overtaken(change, progress.devices);
+        const bool is_dropped = is_forgotten || is_overtaken(now, change, progress.devices);
         // A notice goes by the links of the plan before, so that must be running.
         const bool is_early = std::ranges::any_of(layout.regions, [&](const Region& region) {
             return change.ends(region.name) && view_.cycle_at(now) < region.notice.start_cycle;

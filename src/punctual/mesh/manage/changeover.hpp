@@ -34,7 +34,7 @@ private:
 
     [[nodiscard]] Progress progress_of(Instant now, const Change& change) const;
     [[nodiscard]] bool is_due(Instant now, const Change& change, const Progress& progress, const Watch& watch) const;
-    [[nodiscard]] bool is_overtaken(const Change& change, std::size_t devices) const;
+    [[nodiscard]] bool is_overtaken(Instant now, const Change& change, std::size_t devices) const;
     [[nodiscard]] Duration settling_time(const Change& change, const Progress& progress) const;
     /// If a gateway has died while the first plan waited, puts that in force and its standby plan with it.
     [[nodiscard]] std::optional<Layout> start_with_standby(Instant now) const;

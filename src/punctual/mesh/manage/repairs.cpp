@@ -28,6 +28,8 @@ constexpr Duration settling = 2s;
 constexpr Duration longest_settling = 7s;
 /// Links of a large region count as still breaking for this long after the last.
 constexpr Duration trouble_memory = 20s;
+/// A patch is given this long to work, before a plea costs its device the plan.
+constexpr Duration patch_patience = 2s;
 
 }  // namespace
 
@@ -51,7 +53,10 @@ std::vector<Address> Repairs::take_request(Instant now, Address device, const De
 bool Repairs::has_help_coming(Instant now, Address device) const {
     if (const std::optional<std::size_t> place = view_.deployment.region_of(device)) {
         const Region& region = view_.deployment.layout().regions[*place];
-        if (is_crowded(now, *place)) return true;
+        const Part* part = view_.deployment.find(device);
+        const bool is_just_patched = part != nullptr && part->assignment.patches &&
+                                     view_.time.mapping.to_network(now) < issued_at(part->version) + patch_patience;
+        if (is_just_patched || is_crowded(now, *place)) return true;
         // A small region's parts have long arrived wherever they can.
         if (is_small(*place) && view_.can_run(region)) return false;
         if (view_.cycle_at(now - trouble_memory) < region.notice.start_cycle) return true;

@@ -13,7 +13,10 @@ class Silences {
 public:
     void on_report(Instant now, Address node, const DeviceReport& report) {
         using enum DeviceReport::Purpose;
-        lost_.erase(node);
+        // A device whose first word is a confirmation may have lost only one link.
+        if (const auto loss = lost_.extract(node);
+            loss && now >= loss.mapped().at + time_to_restart && report.purpose != confirm)
+            returned_at_[node] = now + time_to_mend;
         const bool complains =
             report.purpose == ask || report.purpose == plea || std::ranges::any_of(report.losses, &LinkLoss::is_used);
         complains ? void(complaining_.insert(node)) : void(complaining_.erase(node));
@@ -31,6 +34,12 @@ public:
         // One that was complaining is more likely to be jammed or cut off, and needs the next plan most.
         return loss != lost_.end() && now >= loss->second.at + time_to_restart && !complaining_.contains(device);
     }
+    /// Whether a device that was lost for long has come back since then. That includes the time for its
+    /// neighbours to find their links mended.
+    [[nodiscard]] bool has_returned(Instant now, Address device, Instant since) const {
+        const auto returned = returned_at_.find(device);
+        return returned != returned_at_.end() && returned->second > since && returned->second <= now;
+    }
     /// How many nodes last reported that they have no plan, or have lost one of its links.
     [[nodiscard]] std::size_t complaints() const { return complaining_.size(); }
 
@@ -40,8 +49,10 @@ private:
         Instant at;
     };
     static constexpr Duration time_to_restart = 5s;
+    static constexpr Duration time_to_mend = 3s;
 
     std::map<Address, Loss> lost_;
+    std::map<Address, Instant> returned_at_;
     std::set<Address> complaining_;
 };
 
