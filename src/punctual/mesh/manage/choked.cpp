@@ -31,6 +31,8 @@ bool brings_gateways_too_slowly(Instant now, const PlantView& view, const Change
 }  // namespace
 
 bool is_choked(Instant now, const PlantView& view) {
+    // A first plan that is slow to deliver would be as slow in the next epoch.
+    if (view.deployment.layout().regions.empty()) return false;
     const std::size_t devices = view.lists.devices.size();
     return 2 * view.ready.size() > view.lists.gateways.size() && view.ready.front().address == view.self &&
            devices <= most_devices && view.silences.complaints() * devices_for_a_complaint > devices &&
