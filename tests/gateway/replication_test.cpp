@@ -57,6 +57,17 @@ TEST(Replication, PulsesTellASlowDiskFromOneStall) {
     EXPECT_LT(cluster.pulses[1].disk.least_sync, 10ms);
 }
 
+TEST(Replication, PulsesTellThatAnIdleDiskIsNoLongerALittleSlow) {
+    Cluster cluster(3);
+    cluster[1].sync_time = 80ms;
+    cluster.run_with_readings(1s, 200ms);
+    cluster.run_for(5s);
+    ASSERT_EQ(cluster.pulses[1].disk.least_sync, 80ms);
+    cluster[1].sync_time = 1ms;
+    cluster.run_for(1500ms);
+    EXPECT_LT(cluster.pulses[1].disk.least_sync, 10ms);
+}
+
 TEST(Replication, TheSampleTimeIsBoundedOnTheControllersClock) {
     Cluster cluster(3);
     cluster.run_with_readings(1s, 10ms);

@@ -311,7 +311,8 @@ void BatchLog::tick(Instant now, UtcTime utc, std::optional<Duration> error) {
     // Peers send nothing to a disk that is slow or has failed, so it has to find out by itself that it is well again.
     // After the first slow sync, controllers need to know at once whether that was only a stall.
     const bool is_due = now - last_write_ended_ >= probe_period || (!error_ && write_before_took_ <= slow_sync);
-    if (health(now) != wire::DiskHealth::good && is_due && next_.bytes.empty()) next_.bytes = blank_record();
+    const bool in_doubt = health(now) != wire::DiskHealth::good || least_sync_time(now) > 0us;
+    if (in_doubt && is_due && next_.bytes.empty()) next_.bytes = blank_record();
 }
 
 void BatchLog::learn(const wire::Misdated& news) {
@@ -500,8 +501,12 @@ Duration BatchLog::sync_time(Instant now) const {
 Duration BatchLog::least_sync_time(Instant now) const {
     // Flows must be marked within 2 s, so a stall that has lasted this long can't wait for a second sync.
     constexpr Duration longest_stall = 1600ms;
+    // A time that is told must be kept fresh by probes, which would wear a sound disk.
+    constexpr Duration sound_sync = 20ms;
     const Duration under_way = now - writing_since_.value_or(now);
-    return under_way > longest_stall ? under_way : std::min(last_write_took_, std::max(write_before_took_, under_way));
+    if (under_way > longest_stall) return under_way;
+    const Duration least = std::min(last_write_took_, std::max(write_before_took_, under_way));
+    return least > sound_sync ? least : 0us;
 }
 
 wire::DiskHealth BatchLog::health_as_keeper(Instant now) const {
