@@ -191,6 +191,14 @@ class Lists(ServingTest):
         apply.communicate()
         self.assertNotIn("61.5", self.listed())
 
+    def test_a_stopped_trial_speaks_of_no_revoked_device(self) -> None:
+        self.run_plant()
+        self.edit((self.plant / "flows.csv").read_text().replace("PT-1,up,200", "PT-1,up,61.5"))
+        apply = self.start("apply", self.plant, "--watch", "10")
+        eventually(lambda: "61.5" in self.listed())
+        apply.send_signal(signal.SIGINT)
+        self.assertNotIn("revoked", apply.communicate()[0])
+
     def test_a_killed_trial_leaves_the_old_row(self) -> None:
         self.run_plant()
         self.kill_a_trial(whole_machine=False)

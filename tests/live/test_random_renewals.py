@@ -44,7 +44,7 @@ class RandomRenewals(SpreadTest):
                                                       if "--stolen" in command or name not in self.gateways))
 
     def play(self, command: str, draw: random.Random) -> str | None:
-        """Returns the gateway that was off, if any."""
+        """Returns the gateway that was off, unless it has itself confirmed a new authority."""
         def words(watch_s: int = 5) -> list[str]:
             return command.split() + ["--watch", str(watch_s)] * ("renew" in command)
 
@@ -68,7 +68,7 @@ class RandomRenewals(SpreadTest):
                 break
             self.copy_what_was_renewed(command)
         self.assertTrue(done, command)
-        return absent
+        return None if "authority" in command and absent in self.gateways else absent
 
     def assert_retired(self, clients: list[Path], but_at: str | None) -> None:
         for client in clients:
