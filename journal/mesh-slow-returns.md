@@ -1,6 +1,7 @@
 # Why flows are not back a minute after faults
 
 **The problem.** The swarm failed 10 of the 600 seeds from 3,100,001: eight as `not_readmitted` and two as `stuck`. The goal was none in 4,000. It is not met.
+A build with about half of the fixes below, and with both options that were not kept, failed 7 of 184 seeds from 3,200,001. The rate with all the fixes is not measured, so no gain in it is shown.
 
 ## The causes
 
