@@ -49,6 +49,7 @@ public:
                 answer.more = answer.rows.size() == query.limit;
                 if (!answer.more) answer.rows.push_back(row);
             }
+            time += search_time;
             done(answer);
         }
     }
@@ -79,6 +80,7 @@ public:
     [[nodiscard]] UtcTime date() const { return UtcTime{500'000h} + time.time_since_epoch(); }
 
     Instant time{10s};
+    Duration search_time{};  ///< What each query of history takes.
     Duration clock_error{};  ///< Of the bridge's own time of day.
     Directory listed{.flows = {entry_of("PT", pressure, Direction::up), entry_of("FT", meter, Direction::up),
                                entry_of("CV", control_valve, Direction::down), entry_of("PUMP", pump, Direction::down)},

@@ -96,6 +96,28 @@ TEST_F(Start, LetsTheGatewaysRestAfterLongSearches) {
     EXPECT_THAT(sample().numbers, ElementsAre(2));
 }
 
+TEST_F(Start, KnownIssueMostOfThousandsOfSlowFlowsHaveNoValueAfterTenSeconds) {
+    std::vector<FlowId> slow;
+    while (slow.size() < 3000) {
+        FlowEntry entry = plant.listed.flows.front();
+        entry.name += std::to_string(slow.size());
+        entry.spec.id = slow.emplace_back(static_cast<FlowId>(plant.listed.flows.size()));
+        entry.spec.period = 1min;
+        plant.listed.flows.push_back(entry);
+        plant.store(entry.spec.id, {1}, 1s);
+    }
+    ProcessImage large(plant);
+    LastValues search(plant, large, false, plant.date());
+    plant.search_time = 5ms;
+    for (const Instant until = plant.time + 10s; plant.time < until; plant.time += 10ms) {
+        search.poll();
+        plant.answer_queries();
+    }
+    const auto without_value = std::ranges::count_if(
+        slow, [&](FlowId flow) { return large.sample(flow, plant.time).quality == Quality::none; });
+    expect_known_issue(without_value, {.right = 0, .at_worst = testing::Le(2200)});
+}
+
 TEST_F(Start, NeverGoesBackToAnEarlierValue) {
     const Reading on_its_way = plant.store(pressure, {1}, 200ms);
     plant.store(pressure, {2}, 100ms);

@@ -132,6 +132,27 @@ TEST_F(PrimarysRecord, IsAgedByCommandsThatAreTurnedDown) {
     EXPECT_EQ(left(restarted, valve), 20);
 }
 
+TEST_F(Budgets, KnownIssueARestartedStandbyForgetsMissesThatAreStillInItsOwnRecord) {
+    const ControllerConfig as_standby{.role = ControllerRole::standby};
+    Seat& standby = add({valve}, as_standby);
+    admit(standby, valve);
+    valve_alive = false;
+    commands(standby, 3);
+    run_for(3s);
+    valve_alive = true;
+    ASSERT_EQ(left(standby, valve), 20 - 3);
+    standby.running = false;
+    Seat& primary = add({valve});
+    admit(primary, valve);
+    commands(primary, 2100);
+    primary.controller.close(valve);
+    run_for(3s);
+    primary.running = false;
+    Seat& restarted = add({valve}, as_standby);
+    admit(restarted, valve);
+    expect_known_issue(left(restarted, valve), {.right = testing::Le(20 - 3), .at_worst = 20});
+}
+
 TEST_F(Budgets, AValvesCheckpointsWithOneSerialAreOrdered) {
     Seat& first = add({valve});
     admit(first, valve);

@@ -87,6 +87,21 @@ TEST(Charge, KnownIssueThatIsOpenedAgainWithAMajorityKeepsItsOldTerm) {
     expect_known_issue(outlasts_an_unheard_takeover_if_reopened(true), {.right = true, .at_worst = false});
 }
 
+/// The first serial of a controller of 0.3.0, which starts a round above any that its gateways have on record.
+constexpr Serial released_takeover(Serial on_record) { return first_serial_of((round_of(on_record) + 1) << rank_bits); }
+
+TEST(Charge, KnownIssueAnEarlierReleasedControllerWinsIfItRestartedInASplit) {
+    Charge first(7);
+    const Serial reached = one_command(first) + 1;
+    const Serial earlier = released_takeover(reached);
+    const Serial restarted = released_takeover(earlier + 1);
+    Charge later(9);
+    later.on_valve(Instant{}, reached);
+    const Serial moved = one_command(later) + 1;
+    ASSERT_FALSE(may_follow(moved, earlier));
+    expect_known_issue(may_follow(moved, restarted), {.right = false, .at_worst = true});
+}
+
 TEST(Charge, TakesNoReceiptOfItsOwnForARivals) {
     Charge charge(7);
     for (int command = 0; command < 2; ++command) charge.on_valve(Instant{10s}, one_command(charge) + 1);

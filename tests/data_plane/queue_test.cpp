@@ -6,6 +6,7 @@
 #include <set>
 
 #include "punctual/core/random.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -77,6 +78,14 @@ TEST_F(Queues, WhenFullDropARepeatUncountedThenWhatNoBoundFitsAndKeepAProofOfLif
     for (int flow = 5; flow < 8; ++flow) push(flow, Kind::reading, 54ms, 1);
     EXPECT_THAT(dropped, ElementsAre(2, 4));
     EXPECT_THAT(held(), ElementsAre(3, 5, 6, 7));
+}
+
+TEST_F(Queues, KnownIssueLesserProofsAndLateReadingsPushOutReadingsOfPriority0) {
+    for (int flow = 1; flow < 5; ++flow) push(flow, Kind::reading, 50ms, 0);
+    push(5, Kind::proof, 1s, 3);
+    push(6, Kind::late_reading, 1s, 3);
+    const auto pushed_out = std::ranges::count_if(dropped, [](int flow) { return flow < 5; });
+    expect_known_issue(pushed_out, {.right = 0, .at_worst = testing::Le(2)});
 }
 
 TEST_F(Queues, AnExpiredVitalReadingGoesOnAsLateWithItsTrueAgeAndIsCountedOnce) {

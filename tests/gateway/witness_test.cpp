@@ -1,5 +1,6 @@
 // Clients whose folders remember the stores.
 #include "gateway/lost_disks.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::testing {
 namespace {
@@ -58,23 +59,6 @@ TEST_F(ClientsFolder, ShowsUpGatewaysThatAllStartFromTheirFirstFolders) {
     expect_a_loss_on_record(cluster);
 }
 
-TEST_F(ClientsFolder, ThatHasSeenABackupRunPutsOnlyThatTimeInDoubt) {
-    const UtcTime before = cluster.utc() - 4s;
-    stop();
-    const std::array originals{Backup{cluster[0].disk, cluster[0].boots}, Backup{cluster[1].disk, cluster[1].boots}};
-    for (const std::size_t gateway : {0, 1}) cluster[gateway].folder = wire::Folder::copied;
-    start();
-    const UtcTime drill = cluster.utc() - 3s;
-    for (const std::size_t gateway : {0, 1}) {
-        restore(cluster, gateway, originals.at(gateway));
-        cluster[gateway].folder = wire::Folder::own;
-    }
-    cluster.restart_client();
-    start();
-    EXPECT_EQ(loss_at(before), "");
-    EXPECT_NE(loss_at(drill), "");
-}
-
 TEST_F(ClientsFolder, CostsASoundPlantNothing) {
     stop();
     cluster.restart_client();
@@ -89,6 +73,54 @@ TEST_F(ClientsFolder, AddsNothingToALossThatIsOnRecord) {
     come_back_late();
     EXPECT_NE(loss_at(replaced - 3s), "");
     EXPECT_EQ(loss_at(replaced + 5s), "");
+}
+
+/// The client has been served by copies of both gateways' folders, while the originals were off.
+struct AfterCopiesHaveRun : ClientsFolder {
+    AfterCopiesHaveRun() {
+        stop();
+        for (const std::size_t gateway : {0, 1}) {
+            originals.push_back({cluster[gateway].disk, cluster[gateway].boots});
+            cluster[gateway].folder = wire::Folder::copied;
+        }
+        start();
+        on_copies = cluster.utc() - 3s;
+    }
+    void start_the_originals() {
+        for (const std::size_t gateway : {0, 1}) {
+            restore(cluster, gateway, originals.at(gateway));
+            cluster[gateway].folder = wire::Folder::own;
+        }
+        cluster.restart_client();
+        cluster.received.clear();
+        start();
+        spends_budgets = std::ranges::any_of(cluster.received, [](const auto& sent) {
+            const auto* custody = std::get_if<wire::Custody>(&sent.second);
+            return custody != nullptr && custody->loss.count > 0;
+        });
+    }
+
+    const UtcTime before = cluster.utc() - 4s;
+    UtcTime on_copies;
+    std::vector<Backup> originals;
+    bool spends_budgets = false;  ///< The client was told of lost checkpoints.
+};
+
+// The plant had moved to the copies for good, and is then put back on its old machines.
+TEST_F(AfterCopiesHaveRun, ARollbackToTheOriginalsLosesJustThatTime) {
+    cluster.run_with_readings(1min, 1s);
+    start_the_originals();
+    EXPECT_EQ(loss_at(before), "");
+    EXPECT_NE(loss_at(on_copies), "");
+    EXPECT_TRUE(spends_budgets);
+}
+
+// A fix needs a way to call the copies' run a drill, which this test will then have to use.
+TEST_F(AfterCopiesHaveRun, KnownIssueADrillCountsAsALossOfTheRealPlant) {
+    start_the_originals();
+    EXPECT_EQ(loss_at(before), "");
+    expect_known_issue(loss_at(on_copies).empty(), {.right = true, .at_worst = false});
+    expect_known_issue(spends_budgets, {.right = false, .at_worst = true});
 }
 
 }  // namespace

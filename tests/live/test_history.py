@@ -3,10 +3,12 @@ import contextlib
 import json
 import os
 import shutil
+import signal
 import sqlite3
 import subprocess
 from datetime import UTC, datetime
 
+from known_issue import equal_to, expect_known_issue
 from live_plant import DEVICES, GATEWAYS, ServingTest, eventually
 
 LOOPS = """flow,device,direction,period_ms,deadline_ms,q,loop
@@ -95,6 +97,33 @@ class History(ServingTest):
         eventually(lambda: not list(self.state.glob("clients/*/*.unsent")))
         ask = "history", "--kind", "gateways", "--to", killed
         eventually(lambda: "lost" in [row["state"] for row in self.attempt(*ask)])
+
+    def keeps_the_mark_of_a_cut_off_controller_that_is_killed_at_once(self) -> bool:
+        run = self.run_plant()
+        controller = self.start_controller()
+        assert controller.stdout
+        # It sleeps while the gateways stop, so that none of them gets the mark.
+        controller.send_signal(signal.SIGSTOP)
+        cut = datetime.now(UTC)
+        self.finish(run, interrupt=True)
+        controller.send_signal(signal.SIGCONT)
+        mark = next(event for event in map(json.loads, controller.stdout) if event.get("state") == "degraded")
+        controller.kill()
+        killed = datetime.now(UTC)
+        run = self.run_plant()
+        successor = self.start_controller()
+        eventually(lambda: not list(self.state.glob("clients/*/*.unsent")))
+        ask = "history", mark["flow"], "--kind", "status", "--from", cut.isoformat()
+        eventually(lambda: self.attempt(*ask))
+        states = [row["state"] for row in self.attempt(*ask, "--to", killed.isoformat())]
+        for process in successor, run:
+            self.finish(process, interrupt=True)
+        return "degraded" in states
+
+    def test_known_issue_a_cut_off_controller_that_is_killed_keeps_its_last_mark(self) -> None:
+        # On a busy host, a kill can come so late that the mark has been saved.
+        always = all(self.keeps_the_mark_of_a_cut_off_controller_that_is_killed_at_once() for _ in range(3))
+        expect_known_issue(always, right=equal_to(True), at_worst=equal_to(False))
 
     def test_a_client_that_has_served_another_plant_is_no_witness_against_this_one(self) -> None:
         bench = self.start("run", self.plant, "--state", self.scratch / "bench")

@@ -2,6 +2,7 @@
 import os
 from pathlib import Path
 
+from known_issue import equal_to, expect_known_issue
 from live_plant import DEVICES, FLOWS, eventually
 from spread_plant import SpreadTest
 
@@ -41,6 +42,27 @@ class StoppedChanges(SpreadTest):
         (self.state / "apply.ungranted").unlink()
         self.run_plant()
         self.assertNotEqual(self.device_file(), in_use)
+
+    def test_known_issue_a_backup_leaves_out_a_deadline_that_was_refused_since(self) -> None:
+        self.finish(self.run_plant(), interrupt=True)
+        self.back_up()
+        run = self.run_plant()
+        (self.plant / "flows.csv").write_text(FLOWS.replace("PT-2,up,200,500", "PT-2,up,200,2"))
+        [done] = self.attempt("apply", self.plant, "--watch", "6")
+        self.assertEqual([flow["flow"] for flow in done["kept"]], ["PT-2.PV"])
+        self.finish(run, interrupt=True)
+        self.restore()
+        self.run_plant()
+        is_held_back = "500 -> 2" in self.punctual("apply", self.plant, "--dry-run")
+        expect_known_issue(is_held_back, right=equal_to(True), at_worst=equal_to(False))
+
+    def test_known_issue_a_setting_still_needs_a_restart_after_provision(self) -> None:
+        self.spread()
+        (self.plant / "plant.toml").write_text('name = "small"\n[radio]\nnoise_dbm = -90\n')
+        self.assertIn("needs_restart", self.attempt("apply", self.plant)[0])
+        self.punctual("provision", self.plant, "--addresses=addresses.toml", "--state=state")
+        [done] = self.attempt("apply", self.plant)
+        expect_known_issue("needs_restart" in done, right=equal_to(True), at_worst=equal_to(False))
 
     def test_an_old_client_finds_a_gateway_that_a_start_has_added(self) -> None:
         self.finish(self.run_plant(), interrupt=True)

@@ -1,0 +1,96 @@
+// Splits of the wired network in which both sides have a controller.
+#include "stories/story.hpp"
+#include "support/known_issue.hpp"
+
+namespace punctual {
+namespace {
+
+using swarm::Mishap;
+
+class Splits : public Story {
+protected:
+    static constexpr std::size_t majority = 3;
+
+    /// The primary's three gateways stand at the origin, and the standby's two so many steps away.
+    void gateways_apart(double steps) {
+        for (std::size_t index = 0; index < majority + 2; ++index) gateway(index < majority ? 0 : steps, 0);
+        trial.standby = true;
+    }
+    /// Returns the partition's number.
+    std::size_t split() {
+        sim::Simulation& simulation = run().simulation();
+        sim::Network::Sides sides{{&simulation.controller().port(), 0}, {&run().standby().port(), 1}};
+        for (const std::size_t index : simulation.gateways())
+            sides[&simulation.gateway(index).port()] = index < majority ? 0 : 1;
+        return simulation.network().partition(sides);
+    }
+    /// The longest time since then in which no message was sent that arrived.
+    Duration longest_gap(FlowId flow, Duration since) {
+        TrueTime last{since};
+        Duration gap{};
+        for (const auto& message : messages(flow)) {
+            if (!message.arrived() || message.sent < last) continue;
+            gap = std::max<Duration>(gap, message.sent - std::exchange(last, message.sent));
+        }
+        return std::max<Duration>(gap, run().simulation().now() - last);
+    }
+    /// Whether the plan that this gateway has leads the device to one of the majority's gateways.
+    bool plans_for_the_majority(std::size_t planner, std::size_t device) {
+        sim::GatewayNode& node = run().simulation().gateway(planner);
+        const auto nodes = node.gateway().links(node.clock().local(run().simulation().now()), {}).nodes;
+        std::map<Address, Address> parents;
+        for (const wire::NodeLinks& links : nodes) {
+            if (!links.ways_up.empty()) parents[links.node] = links.ways_up.front();
+        }
+        Address top = parents.at(static_cast<Address>(device));
+        while (parents.contains(top)) top = parents.extract(top).mapped();
+        return number(top) < majority;
+    }
+};
+
+TEST_F(Splits, KnownIssueAValveLosesCommandsAsOneHealsThoughItKeepsItsController) {
+    gateways_apart(10);
+    constexpr FlowSpec spec{.direction = Direction::down, .period = 250ms, .deadline = 400ms, .q = 0.9};
+    const FlowId valve = flow(11, 0, spec);
+    constexpr int turns = 20;
+    // The odd length moves each heal against the plant's timers.
+    const auto start = [](int turn) -> Duration { return 20s + turn * 16'037ms; };
+    for (int turn = 0; turn < turns; ++turn) {
+        trial.mishaps.push_back({Mishap::Kind::standby_off, start(turn), 1500ms});
+        trial.mishaps.push_back({Mishap::Kind::controller_off, start(turn) + 6s, 100ms});
+    }
+    sim::Simulation& simulation = begin(start(turns) + 5s);
+    Duration longest{};
+    for (int turn = 0; turn < turns; ++turn) {
+        run_until(start(turn) + 4s);
+        const std::size_t partition = split();
+        run_until(start(turn) + 9s);
+        simulation.network().heal(partition);
+        run_until(start(turn) + 15s);
+        EXPECT_EQ(arrived(valve, start(turn) + 9s, start(turn) + 15s, swarm::Party::primary), 0);
+        longest = std::max(longest, longest_gap(valve, start(turn) + 9s - spec.period));
+    }
+    end();
+    expect_known_issue(to_seconds(longest), {.right = testing::Lt(0.9), .at_worst = testing::Lt(4)});
+}
+
+TEST_F(Splits, KnownIssueEachSidePlansForTheOthersDevices) {
+    gateways_apart(5);
+    std::vector<FlowId> sensors;
+    for (const double step : {1, 2, 3, 4}) sensors.push_back(flow(step, 0, reading));
+    const auto is_claimed_by_both = [&](FlowId sensor) {
+        return plans_for_the_majority(0, device_of(sensor)) && !plans_for_the_majority(majority, device_of(sensor));
+    };
+    sim::Simulation& simulation = begin(150s);
+    run_until(30s);
+    ASSERT_EQ(std::ranges::count_if(sensors, is_claimed_by_both), 0);
+    const std::size_t partition = split();
+    run_until(60s);
+    const auto contested = std::ranges::count_if(sensors, is_claimed_by_both);
+    simulation.network().heal(partition);
+    end();
+    expect_known_issue(contested, {.right = 0, .at_worst = testing::Le(4)});
+}
+
+}  // namespace
+}  // namespace punctual
