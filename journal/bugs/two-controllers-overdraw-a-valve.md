@@ -52,4 +52,4 @@ The count is in a field that valves did not use, so checkpoints keep their forma
 
 **Not covered.** The record of a standby across its own restarts, or of one of several programs that all run as `primary`. The valve's own window holds for them.
 
-**Tests.** `PrimarysRecord.*`.
+**Tests.** `PrimarysRecord.*`. `Budgets.KnownIssueARestartedStandby*` shows the standby's case.
