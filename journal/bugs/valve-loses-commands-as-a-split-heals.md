@@ -6,3 +6,5 @@
 **Cause:** not traced. In the simulated gaps the standby stays in charge and both of the valve's gateways serve, so the mesh is the likely place.
 **Fix:** none yet.
 **Test:** `Splits.KnownIssueAValveLosesCommands*`. If it stops showing, try other values of `PUNCTUAL_STORY_SEED` before calling it fixed.
+
+A valve that has restarted can have such a gap after its first commands, which `Splits.KnownIssueARestartedValve*` shows. It is not known whether the cause is the same.

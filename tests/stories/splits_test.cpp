@@ -74,6 +74,22 @@ TEST_F(Splits, KnownIssueAValveLosesCommandsAsOneHealsThoughItKeepsItsController
     expect_known_issue(to_seconds(longest), {.right = testing::Lt(0.9), .at_worst = testing::Lt(4)});
 }
 
+// The same gap, with no split.
+TEST_F(Splits, KnownIssueARestartedValveObeysAndThenLosesCommands) {
+    gateways_apart(10);
+    const FlowId valve = flow(11, 0, {.direction = Direction::down, .period = 250ms, .deadline = 400ms, .q = 0.9});
+    happens(20s, 3s, event::PowerOff{{device_of(valve)}});
+    happens(40s, 100ms, event::PowerOff{{device_of(valve)}});
+    begin(80s);
+    run_until(58s);
+    const auto first = std::ranges::find_if(
+        messages(valve), [](const auto& message) { return message.arrived() && message.sent > TrueTime{40s}; });
+    ASSERT_NE(first, messages(valve).end());
+    const Duration gap = longest_gap(valve, first->sent.time_since_epoch());
+    end();
+    expect_known_issue(to_seconds(gap), {.right = testing::Lt(0.9), .at_worst = testing::Lt(4)});
+}
+
 TEST_F(Splits, KnownIssueEachSidePlansForTheOthersDevices) {
     gateways_apart(5);
     std::vector<FlowId> sensors;
