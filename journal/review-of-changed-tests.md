@@ -81,3 +81,52 @@ Its class of expected failures was deleted when the seed passed. Later changes d
 In a split of 3 s both controllers commanded the valve. With the standby's commands the same misses span 2,042, so `shared_window` holds, and no miss was forgotten early by the flow's whole count.
 But an audit of the primary's own record fails. Which rule credits the overlap was not traced: two stories with a split of 70 s, one with a restart of both controllers, did not show it.
 `SwarmTrialWithTwoControllers` is an expected failure again, for that rule. Seeds 901977, 103030 and 348049 pass.
+
+## After 726987eb
+
+A model that had written none of the fixes read every edit to `tests`, `tools`, the swarm, the simulator and the radio. It ran only the tests that it changed.
+The radio is no kinder, and `tools/audit.py` is unchanged. Two checkers are stricter: the swarm keeps a restarted controller as a witness, and `history_status` excuses 100 ms less.
+Expected failures that became plain tests with the same steps are not listed. [Checked limits](checked-limits.md) has the verdicts on arguments.
+
+### Tightened
+
+| Test | What was loose | Now |
+|---|---|---|
+| `Probes.*` | The rewrite lost the limit that 240 ms is no stall, and bounded the backlog only by its own first 5 s | Both have fixed limits |
+| `ReservedCount.SharesNoValue*` | A deputy may now take counts that its disk lacks, and nothing showed that the next start skips them | `DeputysCounts.*` does, if a peer has heard the deputy |
+| Expected failures of a skipped version, an unmet store, equal readings, the ration and a blackout | Each went with a fix that left one case open. So did the README's line | That case has an expected failure and a line |
+| `Handover.DoesNotSpeakFor*` | It demanded a warning though no row was lost | An expected failure |
+
+### The old test was wrong
+
+| Test | Why, and what replaces it |
+|---|---|
+| `Status.ASensorThatIsALittleOverItsRate*` | It kept a sensor admitted through 21 s over its rate. The excess now lasts 1.7 s, and the last assertion is the same |
+| `TheCalmThatEndsTheWait*` and `KnownIssueTheTrialAfterASecondSilence*` | They played a frozen sensor for a failed path. They now lose readings, with the same limits |
+| Three deleted tests in `marks_test.cpp` | They demanded a return without the budget for an outage, which overdrew `window` in a stall. The fourth now waits for the return before it stalls |
+| `LostFence.*NeedsNoMajority` and `Vouching.*HearsAMajority` | A restored flash looks intact, and a takeover needs no majority. The new ones refuse more, and show that a new term is obeyed |
+| `KnownIssueASlowValveStaysAdmitted*` | It slowed only the way back. Both ways have tests now |
+| `KnownIssueALossStays*AsACopy` | It asked for no loss at all, which would hide real ones |
+| `KnownIssueLetSeveralMergedTagsFitOneFrame` | True frames with mixed keys need several. The new tests hold a forger to the manual's odds |
+| `ASensorIsHeardWithItsFormerDeadline*` and `ACommandWhoseIssuerLeftNoRow*` | Each asserted a bug: a silenced sensor, and a missing row |
+| `test_known_issue_a_restart_is_given_up_*` | A close that hangs can't be undone. The new test demands an answer, service meanwhile, and the restart afterwards |
+| `test_a_backup_links_to_a_newer_gateway_*` | Either gateway may dial first. The assertion on who did has moved to a test in which only one can |
+
+`StagesAndFaults` keeps every old case with its assertions. Its new exemptions reach only new cases.
+
+### Looser, and left so
+
+| Test | What is no longer shown |
+|---|---|
+| `test_random_renewals.py` | The last two repeats wait 60 s, and not 5. A gateway that was off must refuse retired certificates in the end, and not at once, unless it was back when a renewal of the authority succeeded. No reading may come with them meanwhile, but no command is tried. The test also plays more |
+| `ChangingUnlikeChannels.KnownIssue*` | Its one seed stopped showing the bug, so it tries 3 to 12. Seed 1 has its floor of 18 marks again. The others have it only as a mean, and one gave 19 |
+| `AfterARehearsal.TheOriginalTakes*` | It checks only keys. A rehearsal's revocations and numbers reach the original again, as in 0.3.0, since to ignore them let a revoked client in |
+| `KnownIssueATakeoverBehindAPartition*` and `SteppedClocks.KnownIssue*` | Each is replaced by tests of the two ends apart. No test plays either case whole |
+
+### New tests that show little
+
+| Test | Why |
+|---|---|
+| `LyingRelay.KnownIssue*` and `KnownIssueEachSidePlans*` | Each floor is the worst possible result. `GivesNoCommandMoreThanAStep` bounds the first |
+| `KnownIssueAValueSeemsYounger*`, `KnownIssueThatWasTheRealPlant*` and `KnownIssueADrillCounts*` | A plain test demands the opposite answer to like input, so no fix can turn these without editing them. The first steps no clock |
+| `test_running_release.py` and `AfterARehearsal.*` | They skip themselves without the source's history, or without times of birth |

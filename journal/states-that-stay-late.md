@@ -1,7 +1,7 @@
 # States that stay late or wrong
 
 These bugs of flow states are open. For each, a model argues either that no design can fix it, or what a fix needs. Nothing here was built.
-A second model checked the arguments. It found that the first three hold only for narrower cases than their known issues, and that the next three hold.
+A second model [checked the arguments](checked-limits.md). It found that the first three hold only for narrower cases than their known issues, and that the next three hold.
 
 ## Argued to have no fix
 

@@ -4,4 +4,5 @@
 
 **Cause:** a gone store waited for the copies of every listed gateway, also of one that was still catching up, on whose disk no row depends.
 **Fix:** that one is left out.
+**Cost:** none known.
 **Test:** `Renamings.WhoseNewcomerNeverStartsHoldUpNoRepairAndAreNoLossIfUndone`.

@@ -4,4 +4,5 @@
 
 **Cause:** `run` copied the boot counts only of the nodes that it had started with.
 **Fix:** it copies every counter in the state folder.
+**Cost:** none known.
 **Test:** `RestoredState.UsesNoBootCountAgainOfADeviceThatWasAddedDuringTheRun`.

@@ -9,4 +9,6 @@ With `PUNCTUAL_EVERY_GATEWAY=1` that is 348 cases. The other 345 pass.
 
 **Fix.** None yet. The leaver could say that it has taken no row since it was level, if it were still heard once it is off the lists.
 
+**Cost.** None, since nothing was changed.
+
 **Test.** `KnownIssueAGatewayThatDiesAsAnotherGoesOffTheListsLeavesALossOnRecord`.

@@ -17,7 +17,7 @@ Waiting for as long as the deputy lives was tried. A small plant's gateway was s
 A cure has to let the deputy keep the counter, and all of its duties, until the new program has the store.
 A store that begins to hang after that last check, or as it is closed, holds the restart up, and that goes on later without a new check. The gateway serves meanwhile. A close that has begun can't be taken back: the thread that hangs still has the store.
 
-**Tests.** `test_failed_disk.py`: `test_a_restart_is_refused_*`, `test_a_restart_is_given_up_*`, `test_a_restart_that_is_caught_*` and `test_a_restart_outlasts_a_short_*`; `Standing.ADiskWhoseSyncHangsIsNotFitForARestart`. `test_known_issue_a_restart_outlasts_a_long_*` and `test_known_issue_a_restart_is_given_up_*` are expected to fail.
+**Tests.** `test_failed_disk.py`: `test_a_restart_is_refused_*`, `test_a_restart_is_given_up_*`, `test_a_restart_that_is_caught_*` and `test_a_restart_outlasts_a_short_*`; `Standing.ADiskWhoseSyncHangsIsNotFitForARestart`.
 
 **A long failure is now outlasted too.** The deputy serves for as long as the new program can't open the store. After a second it reads the folder and serves the metrics, and it takes further boot counts on its peers' record, which used to end it. A signal to stop ends both in order. A `place` that can't be read or written only makes the gateway join afresh.
 It tells them its last count before it ends (`DeputysCounts.*`). If it is cut off from all of them from then on, the next start may use those counts again, as after a disk that outstays its reserve.

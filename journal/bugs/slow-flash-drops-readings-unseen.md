@@ -5,4 +5,5 @@
 **Showed:** a later fade spent a whole budget more, and broke `window`.
 **Cause:** those readings took no serial, so the controller saw no gap.
 **Fix:** the sensor skips as many serials once the count is stored.
+**Cost:** those readings now spend the budget.
 **Test:** `SensorsFlash.*`.

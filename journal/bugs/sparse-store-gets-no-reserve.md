@@ -4,4 +4,5 @@
 
 **Cause:** the file's size counted as blocks that it held.
 **Fix:** the holes are allotted as the store opens.
+**Cost:** such a store takes its full size on the disk.
 **Test:** `FullDisk.AStoreThatIsRestoredWithHolesGetsItsReserve`.

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "support/known_issue.hpp"
+
 namespace punctual::mesh {
 namespace {
 
@@ -48,6 +50,11 @@ TEST(CommandRation, PassesAllToValvesThatLackOnlySomeReceipts) {
 
 TEST(CommandRation, PassesAllToFastMarkedValvesIfNothingElseIsSent) {
     EXPECT_THAT(shares({.period = 50ms}, {.kind = Kind::spare_command}), Each(1));
+}
+
+TEST(CommandRation, KnownIssueThinsVeryFastMarkedValvesAlthoughNothingElseIsSent) {
+    const double share = shares({.period = 10ms}, {.kind = Kind::spare_command}).front();
+    expect_known_issue(share, {.right = 1.0, .at_worst = Gt(0.03)});
 }
 
 TEST(CommandRation, ThinsAFastMarkedValveBesideManyPromisedCommands) {
