@@ -68,6 +68,21 @@ TEST(Replication, PulsesTellThatAnIdleDiskIsNoLongerALittleSlow) {
     EXPECT_LT(cluster.pulses[1].disk.least_sync, 10ms);
 }
 
+TEST(Replication, AnIdleDiskThatIsALittleSlowIsProbedOnlyOnceASecond) {
+    Cluster cluster(3);
+    cluster[1].sync_time = 50ms;
+    cluster.run_with_readings(1s, 200ms);
+    cluster.run_for(5s);
+    std::set<Duration> measured;
+    for (int tenth = 0; tenth < 100; ++tenth) {
+        cluster[1].sync_time -= 100us;
+        cluster.run_for(100ms);
+        measured.insert(cluster.pulses[1].disk.least_sync);
+    }
+    EXPECT_GE(measured.size(), 8);
+    EXPECT_LE(measured.size(), 15);
+}
+
 TEST(Replication, TheSampleTimeIsBoundedOnTheControllersClock) {
     Cluster cluster(3);
     cluster.run_with_readings(1s, 10ms);

@@ -310,8 +310,10 @@ void BatchLog::tick(Instant now, UtcTime utc, std::optional<Duration> error) {
     plan_trim();
     // Peers send nothing to a disk that is slow or has failed, so it has to find out by itself that it is well again.
     // After the first slow sync, controllers need to know at once whether that was only a stall.
-    const bool is_due = now - last_write_ended_ >= probe_period || (!error_ && write_before_took_ <= slow_sync);
-    const bool in_doubt = health(now) != wire::DiskHealth::good || least_sync_time(now) > 0us;
+    const bool is_bad = health(now) != wire::DiskHealth::good;
+    const bool is_due =
+        now - last_write_ended_ >= probe_period || (is_bad && !error_ && write_before_took_ <= slow_sync);
+    const bool in_doubt = is_bad || least_sync_time(now) > 0us;
     if (in_doubt && is_due && next_.bytes.empty()) next_.bytes = blank_record();
 }
 
