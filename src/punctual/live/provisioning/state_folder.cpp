@@ -35,6 +35,8 @@ std::optional<bool> is_running(const Path& folder) {
     return lock.l_type != F_UNLCK;
 }
 
+bool is_temporary(const Path& folder) { return folder.extension().string().starts_with(temporary_mark); }
+
 std::vector<Path> state_folders() {
     std::error_code none_yet;
     return {fs::directory_iterator(required_state_home(), none_yet), {}};
@@ -62,7 +64,7 @@ bool is_abandoned(const Path& folder) {
     std::error_code gone;
     const auto age = fs::file_time_type::clock::now() - fs::last_write_time(folder / lock_file, gone);
     // A run makes its lock file a moment before it locks it.
-    return folder.extension().string().starts_with(temporary_mark) && is_running(folder) == false && !gone && age > 10s;
+    return is_temporary(folder) && is_running(folder) == false && !gone && age > 10s;
 }
 
 }  // namespace
@@ -78,7 +80,7 @@ std::optional<Path> state_home() {
 
 std::optional<Path> outside_copy(const StateFolder& state, std::string_view kind, std::string_view extension) {
     const std::optional<Path> home = state_home();
-    if (!home) return std::nullopt;
+    if (!home || is_temporary(state.root)) return std::nullopt;
     return *home / kind / plant_id(state).append(extension);
 }
 

@@ -52,6 +52,7 @@ inline constexpr std::string_view revoked_file = "revoked.txt";
 std::optional<Path> state_home();
 
 /// A file of this plant's under `state_home`, which stays as it is when the state folder is put back from a backup.
+/// A scenario's temporary folder has none.
 std::optional<Path> outside_copy(const StateFolder& state, std::string_view kind, std::string_view extension);
 
 /// Whether the device runs, with the file that is in the state folder.
