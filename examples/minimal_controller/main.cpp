@@ -1,5 +1,4 @@
 // Opens a valve in proportion to a pressure: minimal_controller ACCESS_FOLDER SENSOR_FLOW VALVE_FLOW
-#include <algorithm>
 #include <iostream>
 #include <punctual/client/controller_client.hpp>
 #include <punctual/client/value.hpp>
@@ -7,8 +6,8 @@
 using namespace punctual;
 
 struct Relief : ControlListener {
-    std::optional<Reading> latest;
-    void on_reading(const Reading& reading) override { latest = reading; }
+    std::optional<Reading> last;
+    void on_reading(const Reading& it) override { last = client::is_sound(it.payload) ? it : last; }
     void on_command_result(const CommandResult& result) override { std::cout << name(result.outcome) << std::endl; }
 };
 
@@ -20,13 +19,10 @@ int main(int argc, char** argv) {
     plant.connect();
     plant.subscribe(relief);
     const FlowSpec valve = plant.spec(argv[3]);
-    plant.open(plant.flow(argv[2]));
-    plant.open(valve.id);
+    for (const FlowId flow : {plant.flow(argv[2]), valve.id}) plant.open(flow);
     const net::Ticker ticker(loop, valve.period, [&] {
-        // Without a fresh and sound reading, the valve's watchdog takes over.
-        const std::optional<Reading>& reading = relief.latest;
-        if (!reading || plant.now() - reading->sent_after > 1s || !client::is_sound(reading->payload)) return;
-        const float opening = std::clamp(2 * client::value_of(reading->payload), 0.0F, 100.0F);
+        if (!relief.last || plant.now() - relief.last->sent_after > 1s) return;  // The watchdog takes over.
+        const float opening = std::clamp(2 * client::value_of(relief.last->payload), 0.0F, 100.0F);
         plant.send(valve.id, client::value_payload(opening, valve.payload_bytes));
     });
     loop.run();
