@@ -143,11 +143,10 @@ struct IdleListener final : DeviceListener {
     void on_watchdog(Instant /*now*/, FlowId /*flow*/) override {}
 };
 
-using GivenUpSensor = Proofs;
-
-TEST_F(GivenUpSensor, GoesOnSendingBesideALowerPriorityIfItIsSlow) {
-    carrier.level = rank_of({.priority = 3}, Tenure::single, false);
-    const auto sends = [&](Duration period) {
+class GivenUpSensor : public Proofs {
+protected:
+    /// Whether it sends the last of so many readings.
+    bool sends(Duration period, std::int64_t readings = 10) {
         Blocks own_blocks(flash);
         BurstNote bursts(start, flash, own_blocks);
         Drops drops;
@@ -155,14 +154,33 @@ TEST_F(GivenUpSensor, GoesOnSendingBesideALowerPriorityIfItIsSlow) {
         const FlowSpec flow{.period = period, .min_period = period, .deadline = 1s, .q = 0.9, .priority = 0};
         Source source(start, flow, 0, {carrier, key, flash, own_blocks, bursts, random, drops, start}, listener);
         source.on_grant(start, {flow.id, FlowState::degraded, true});
-        for (int reading = 0; reading < 10; ++reading) {
+        for (int reading = 0; reading < readings; ++reading) {
             carrier.last = {};
             source.send(start + reading * period, Payload(flow.payload_bytes));
         }
         return carrier.last.kind == Kind::spare_reading;
-    };
+    }
+};
+
+TEST_F(GivenUpSensor, GoesOnSendingBesideALowerPriorityIfItIsSlow) {
+    carrier.level = rank_of({.priority = 3}, Tenure::single, false);
     EXPECT_TRUE(sends(250ms));
     EXPECT_FALSE(sends(20ms));
+}
+
+TEST_F(GivenUpSensor, IsNotShedForEverIfItIsLight) {
+    carrier.level = last_class * ranks_per_class - 1;
+    EXPECT_FALSE(sends(50ms, 15s / 50ms));
+    for (const Duration span : {25s, 30s, 55s}) {
+        EXPECT_TRUE(sends(50ms, span / 50ms));
+        EXPECT_EQ(class_of(rank_of(carrier.last)), last_class);
+    }
+    EXPECT_FALSE(sends(10ms, 25s / 10ms));
+}
+
+TEST_F(GivenUpSensor, StaysShedWhileFlowsThatAreNotGivenUpAre) {
+    carrier.level = rank_of({.priority = 3}, Tenure::single, false);
+    EXPECT_FALSE(sends(50ms, 25s / 50ms));
 }
 
 TEST_F(Proofs, TheFirstReportIsRepeatedOnceBeforeTheRoutineOnes) {

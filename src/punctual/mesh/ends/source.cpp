@@ -23,6 +23,11 @@ constexpr double most_booked_in_vain = 0.02;
 /// A light one whose readings are this far apart is shed only if its priority has no room. They still go last, and
 /// stopping them would free next to nothing.
 constexpr Duration trickling_gap = 90ms;
+/// A flow that waits for its budget is given up for minutes, and a hop that is nearly full never takes its rank back.
+/// So a light one that has been shed for this long sends again, unless flows that are not given up are shed too. Its
+/// readings still go last. A shorter time would bring such flows back in the middle of an alarm.
+constexpr Duration longest_shed_as_spare = 20s;
+constexpr FlowRank last_rank_in_earnest = last_class * ranks_per_class - 1;
 /// Word of an admission may be slow to come. A flow that has not been given up by this time has passed its trial.
 constexpr Duration time_to_establish = 10s;
 
@@ -79,17 +84,27 @@ void Source::review_tenure(Instant now) {
     established_ |= (grant_.state == FlowState::admitted && !fails) || earnest_since_ <= now - time_to_establish;
 }
 
+FlowRank Source::rank_for_shedding() const {
+    const FlowRank rank = rank_of(flow_, tenure(), is_spare());
+    if (takes_over(most_for_a_trial_in_rank)) return rank;
+    if (gap_ >= trickling_gap) return rank_of(flow_, tenure(), false);
+    return starved_ ? std::min(rank, last_rank_in_earnest) : rank;
+}
+
+void Source::review_starvation(Instant now) {
+    shed_as_spare_since_ = is_spare() && verdict_ == Verdict::shed ? std::min(shed_as_spare_since_, now) : never;
+    starved_ = is_spare() && (starved_ || shed_as_spare_since_ <= now - longest_shed_as_spare);
+}
+
 std::optional<PathReport> Source::assess(Instant now) {
     // It then sends no proof, so that the flow is marked.
     if (lacks_serials_) return std::nullopt;
     if (now < assess_at_ && path_) return path_;
     assess_at_ = now + assess_gap;
-    const bool trickles = gap_ >= trickling_gap && !takes_over(most_for_a_trial_in_rank);
-    path_ =
-        context_.carrier.assess(now, flow_,
-                                Offered{std::max(gap_, now - offered_at_), is_spare(), takes_over(most_for_a_trial),
-                                        is_given_up() && takes_over(most_booked_in_vain),
-                                        rank_of(flow_, tenure(), is_spare() && !trickles), record_.is_proven(flow_.q)});
+    path_ = context_.carrier.assess(
+        now, flow_,
+        Offered{std::max(gap_, now - offered_at_), is_spare(), takes_over(most_for_a_trial),
+                is_given_up() && takes_over(most_booked_in_vain), rank_for_shedding(), record_.is_proven(flow_.q)});
     if (!path_) return path_;
     record_.on_path(now, *path_);
     // Without a radio no frame fails, so a way stays on the router's list.
@@ -98,6 +113,7 @@ std::optional<PathReport> Source::assess(Instant now) {
     if (now < over_rate_until_) verdict_ = Verdict::over_rate;
     path_->verdict = verdict_;
     review_tenure(now);
+    review_starvation(now);
     if (verdict_ != before) reporter_.on_verdict(now, verdict_);
     return path_;
 }

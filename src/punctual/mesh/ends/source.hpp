@@ -50,6 +50,9 @@ private:
     [[nodiscard]] bool takes_over(double share) const;  ///< Of a radio's time.
     [[nodiscard]] Tenure tenure() const;
     void review_tenure(Instant now);
+    /// The flow stops if its path has no room for this rank. Its messages may have a later one.
+    [[nodiscard]] FlowRank rank_for_shedding() const;
+    void review_starvation(Instant now);
     std::optional<PathReport> assess(Instant now);
     void report(Instant now, const std::optional<PathReport>& path);
 
@@ -70,6 +73,8 @@ private:
     int steady_readings_ = 0;
     CleanRecord record_;
     Instant earnest_since_ = never;
+    Instant shed_as_spare_since_ = never;
+    bool starved_ = false;  ///< It has been shed for too long since it was last given up.
     bool established_ = false;
     Forecast forecast_;
     Verdict verdict_ = Verdict::fits;
