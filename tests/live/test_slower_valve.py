@@ -42,6 +42,13 @@ class SlowerValve(ServingTest):
         self.punctual("apply", self.plant)
         self.assert_slowed_without_a_trip()
 
+    def test_one_whose_row_is_refused_gets_its_old_watchdog_back(self) -> None:
+        self.run_valve_from(self.state / "devices")
+        (self.plant / "flows.csv").write_text(FAILING_SAFE.replace("down,250,500", "down,4000,2"))
+        self.punctual("apply", self.plant, "--watch", "6", status=1)
+        (self.plant / "flows.csv").write_text(FAILING_SAFE)
+        self.assertEqual(self.attempt("apply", self.plant, "--dry-run")[0]["differences"], [])
+
     def test_known_issue_one_that_is_left_with_its_old_file_is_marked(self) -> None:
         self.run_valve_from(shutil.copytree(self.state / "devices", self.scratch / "elsewhere"))
         self.attempt("apply", self.plant)

@@ -232,10 +232,12 @@ Outcome Change::apply(Duration watch) {
     await_channels(outcome);
     change_gateways(watch, outcome);
     trial_.await_admission(ids_of(resumed), watch);
+    const bool any_is_slowed = !slowed_.empty();
     await_files(outcome);
     std::vector<std::size_t> on_trial = screen(watch, outcome);
     on_trial.insert(on_trial.end(), resumed.begin(), resumed.end());
     try_out(std::move(on_trial), watch, outcome);
+    if (any_is_slowed) put_in_force(outcome);
     note_ungranted();
     await_hop_key(outcome);
 
@@ -287,7 +289,7 @@ std::vector<std::size_t> Change::slowed_valves() const {
 }
 
 void Change::await_files(Outcome& outcome) {
-    bool any_goes_on = false;
+    std::set<std::size_t> going_on;
     for (const std::size_t row : slowed_) {
         const FlowSpec& valve = wanted_.flows[row].spec;
         if (!live::runs_from(state_, valve.device)) {
@@ -297,12 +299,14 @@ void Change::await_files(Outcome& outcome) {
                  outcome);
             continue;
         }
-        any_goes_on = true;
+        going_on.insert(row);
         if (!live::needs_trial(running_, before_.at(valve.id), valve)) held_.erase(row);
     }
-    if (!any_goes_on) return;
+    if (going_on.empty()) return;
     for (const net::MachineTime end = net::machine_now() + time_to_read_file; net::machine_now() < end;) trial_.pause();
     put_in_force(outcome);
+    // One that now fails its trial gets its old watchdog back too.
+    std::erase_if(slowed_, [&](std::size_t row) { return going_on.contains(row); });
 }
 
 std::vector<std::size_t> Change::screen(Duration watch, Outcome& outcome) {
