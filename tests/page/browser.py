@@ -35,6 +35,10 @@ class PageTest(unittest.TestCase):
         cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
         cls.browser = cls.enterClassContext(start_browser())
 
+    def tearDown(self) -> None:
+        """A live page would go on asking its server, and log the failures during the next test."""
+        self.browser.get("about:blank")
+
     def start(self, *arguments: str | Path) -> subprocess.Popen[str]:
         process = self.enterContext(subprocess.Popen([PUNCTUAL, *arguments], stdout=subprocess.PIPE, text=True))
         self.addCleanup(process.terminate)
