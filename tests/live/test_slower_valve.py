@@ -1,6 +1,7 @@
 """A valve is given a period that is longer than the watchdog in its device's file."""
 import os
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
@@ -48,6 +49,29 @@ class SlowerValve(ServingTest):
         self.punctual("apply", self.plant, "--watch", "6", status=1)
         (self.plant / "flows.csv").write_text(FAILING_SAFE)
         self.assertEqual(self.attempt("apply", self.plant, "--dry-run")[0]["differences"], [])
+
+    def test_known_issue_two_small_edits_outgrow_the_watchdog_unnoticed(self) -> None:
+        (self.plant / "flows.csv").write_text(FAILING_SAFE.replace("down,250", "down,700"))
+        self.punctual("apply", self.plant)
+        (self.plant / "flows.csv").write_text(FAILING_SAFE.replace("down,250", "down,2000"))
+        [outcome] = self.attempt("apply", self.plant)
+        expect_known_issue(len(outcome["kept"]), right=equal_to(1), at_worst=equal_to(0))
+
+    def test_known_issue_one_whose_trial_of_a_faster_period_is_undone_runs_on(self) -> None:
+        (self.plant / "flows.csv").write_text(FAILING_SAFE.replace("down,250", "down,4000"))
+        self.attempt("apply", self.plant)
+        self.punctual("apply", self.plant, "--files-copied")
+        elsewhere = shutil.copytree(self.state / "devices", self.scratch / "elsewhere")
+        self.run_valve_from(elsewhere)
+        (self.plant / "flows.csv").write_text(FAILING_SAFE)
+        trial = self.start("apply", self.plant, "--watch", "10")
+        file = self.state / "devices/PV-1.device"
+        eventually(lambda: file.read_bytes() != (elsewhere / file.name).read_bytes())
+        shutil.copy(file, elsewhere)
+        trial.send_signal(signal.SIGINT)
+        self.assertIn("stays as it was", trial.communicate()[0])
+        self.punctual("watch", "PV-1.OUT", "--for", "12")
+        expect_known_issue(self.trips() - self.trips_at_the_start, right=equal_to(0), at_worst=lambda trips: trips < 9)
 
     def test_known_issue_one_that_is_left_with_its_old_file_is_marked(self) -> None:
         self.run_valve_from(shutil.copytree(self.state / "devices", self.scratch / "elsewhere"))
