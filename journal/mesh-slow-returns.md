@@ -18,6 +18,7 @@ A model traced those ten, four seeds that were known, and six that failed later.
 | [Gateways keep the epoch and lose the plans](bugs/gateways-keep-the-epoch-and-lose-the-plans.md) | 3200080 | fixed |
 | [A new hop key shuts newcomers out](bugs/new-hop-key-shuts-newcomers-out.md) | 3100005 | fixed |
 | [Bundled receipts keep a fast valve from its trial](bugs/bundled-receipts-keep-a-valve-from-its-trial.md) | 3200045 | fixed |
+| [The plan underrates a path, and the flow has lost its proof](bugs/lost-proof-keeps-a-slow-sensor-out.md) | 5990 | the proof comes back; the bound is still too high |
 | A device misses the survey, no gateway has an old one, and the first plan rests on the three links of its asks | 3100319 | open |
 
 A seed stands for its failure only at the commit where it was traced.
