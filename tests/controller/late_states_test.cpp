@@ -128,6 +128,42 @@ TEST_P(OldPace, StaysOverRateUntilItKeepsItsRate) {
     EXPECT_EQ(seat.state(level), FlowState::admitted);
 }
 
+// The device takes up to a second to read its new file, and keeps its old pace until then.
+TEST_F(LateStates, KnownIssueASensorWhosePeriodGrowsIsMarkedOverRate) {
+    FlowSpec& spec = spec_of(level);
+    spec.period = spec.min_period = 50ms;
+    const Seat& seat = add({level});
+    repeat(300, 50ms, [&](int) { sample(level); });
+    ASSERT_EQ(seat.state(level), FlowState::admitted);
+    ASSERT_THAT(seat.marks(level), testing::IsEmpty());
+    spec.period = spec.min_period = 5s;
+    ++directory.version;
+    tell(wire::DirectoryUpdate{directory});
+    const auto reading = [&](int) { arrive(level, next_serial[level]++, now); };
+    repeat(20, 50ms, reading);
+    repeat(60, 1s, [&](int i) { i > 0 && i % 5 == 0 ? reading(i) : prove(level); });
+    EXPECT_EQ(seat.state(level), FlowState::admitted);
+    for (const FlowStatus& mark : seat.marks(level)) EXPECT_EQ(mark.cause, Cause::over_rate) << mark.reason;
+    expect_known_issue(seat.marks(level).size(), {.right = Eq(0U), .at_worst = Eq(1U)});
+}
+
+TEST_F(LateStates, KnownIssueASlowSensorIsMarkedLateIfDiskAndWireExceedItsDeadlineOnlyTogether) {
+    FlowSpec& spec = spec_of(level);
+    spec.period = spec.min_period = 20s;
+    spec.deadline = 250ms;
+    const Seat& seat = add({level});
+    Duration sync = 10ms;
+    const auto step = [&](int i) { i % 200 == 195 ? sample(level, sync) : prove(level); };
+    repeat(600, 100ms, step);
+    ASSERT_EQ(seat.state(level), FlowState::admitted);
+    sync = wire_lag = 170ms;
+    for (FakeGateway& gateway : gateways) gateway.disk = {.sync = sync, .least_sync = sync};
+    const std::size_t delivered = seat.readings.size();
+    const Duration took = time_to_change(seat, level, 100ms, step);
+    EXPECT_EQ(seat.readings.size(), delivered) << "no reading can be on time";
+    expect_known_issue(to_seconds(took), {.right = Le(2), .at_worst = Le(2 * to_seconds(spec.period))});
+}
+
 TEST_F(LateStates, ReadingsThatWereHeldUpTogetherAreNotOverRate) {
     spec_of(level).period = spec_of(level).min_period = 20ms;
     const Seat& seat = add({level});

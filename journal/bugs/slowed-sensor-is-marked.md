@@ -1,0 +1,8 @@
+# A sensor whose period grows is marked `over_rate`
+
+- **Found by** a tester, a model.
+- **How it showed.** `apply` took stock sensors from 50 ms to 5 s. Nine edits gave 8 or 9 marks of 2 to 14 s, which told the operator to copy a file that the device reads by itself.
+- **Cause.** Controllers enforce the new `min_period_ms` at once, and the device reads its file up to 1 s later.
+- **Fix.** None yet: the bug is open.
+- Cost: none.
+- **Test.** `LateStates.KnownIssueASensorWhosePeriodGrowsIsMarkedOverRate`, an expected failure.
