@@ -61,7 +61,7 @@ class SlowerValve(ServingTest):
         (self.plant / "flows.csv").write_text(FAILING_SAFE.replace("down,250", "down,4000"))
         self.attempt("apply", self.plant)
         self.punctual("apply", self.plant, "--files-copied")
-        elsewhere = shutil.copytree(self.state / "devices", self.scratch / "elsewhere")
+        elsewhere: Path = shutil.copytree(self.state / "devices", self.scratch / "elsewhere")
         self.run_valve_from(elsewhere)
         (self.plant / "flows.csv").write_text(FAILING_SAFE)
         trial = self.start("apply", self.plant, "--watch", "10")
@@ -83,7 +83,7 @@ class SlowerValve(ServingTest):
         expect_known_issue(states[-1], right=equal_to("degraded"), at_worst=equal_to("admitted"))
 
     def test_one_on_another_machine_keeps_its_pace_until_it_has_its_file(self) -> None:
-        elsewhere = shutil.copytree(self.state / "devices", self.scratch / "elsewhere")
+        elsewhere: Path = shutil.copytree(self.state / "devices", self.scratch / "elsewhere")
         self.run_valve_from(elsewhere)
         for _ in range(2):
             self.assertIn("--files-copied", str(self.attempt("apply", self.plant)))
