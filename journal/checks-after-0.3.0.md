@@ -34,3 +34,16 @@ All but the first two come from reading.
 - 0.3.0's `apply` lets a device with over 128 flows through, and `run` now refuses such a plant.
 
 Nobody has tried Btrfs, torn sectors, large plants live under faults, or an ousted controller against an upgraded fence.
+
+## From 726987eb on
+
+Six testers, all models, wrote none of the code. Three made 30 finds at 726987eb, and three more made 25 against the fixes, about half of them regressions. Those that were worked on have files in [bugs](bugs/).
+
+| commits | fault runs | messages | broken in the record |
+|---|---|---|---|
+| 726987eb | 18 | 967,362 | Flows pending for up to 43 s, late results and marks, and an earlier controller obeyed |
+| f85e3945 and 03615625 | 10 | 569,374 | 28 results over 50 ms late on stalling cores, and nine status rows missing after one pause of a controller. Neither is traced |
+
+In neither was a reading lost, late, repeated or out of order, or a window overdrawn. The hosts were busy.
+
+On draw 22 of the scoreboard, most of these fixes together took `hall` from 0.976 to 0.988, and `skid` from 0.905 to 0.861, with its priority 0 from 0.972 to 0.921. That fall is not traced.
