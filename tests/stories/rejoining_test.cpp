@@ -1,4 +1,5 @@
 #include "stories/links.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual {
 namespace {
@@ -85,6 +86,25 @@ TEST_P(RejoiningFlow, NewRepeatersTakeThePlacesOfDeadOnes) {
     begin(143s);
     end();
     for (const FlowId flow : flows) expect_back(flow, 60s);
+}
+
+TEST_F(Rejoining, KnownIssueDevicesOnPoorLinksLeaveNewRepeatersUnused) {
+    two_gateways();
+    std::map<FlowId, std::size_t> halfway;
+    for (const auto& [x, y] : {std::pair(1, 1), std::pair(1, -1), std::pair(-1, 1), std::pair(-1, -1)}) {
+        const std::size_t added = repeater(x / 2.0, y / 2.0);
+        happens(0s, 50s, event::PowerOff{{added}});
+        halfway[flow(1.04 * x, 1.04 * y, reading)] = added;
+    }
+    begin(143s);
+    run_until(110s);
+    frames.clear();
+    end();
+    const auto stuck = std::ranges::count_if(halfway, [&](const auto& each) {
+        return frames[{device_of(each.first), each.second}] == 0 && !held(each.first, 110s, 140s);
+    });
+    for (const auto& each : halfway) EXPECT_GT(arrived(each.first, 110s, 140s), 0);
+    expect_known_issue(stuck, {.right = 0, .at_worst = testing::Le(4)});
 }
 
 class MovedDevice : public Rejoining, public testing::WithParamInterface<bool> {};
