@@ -377,8 +377,12 @@ TEST(StoresSeen, AreHandedBackByTheNextRunUntilEachGatewayHasCheckedItsOwn) {
         return wire::StoreMark{wire::StoreId{store}, 0, 9, 1, static_cast<Address>(gateway)};
     };
     control::StoreWitness first;
-    first.on_pulse(Address{0},
-                   {.mark = mark_at(0, 10), .date = UtcTime{5h}, .peers_marks = {mark_at(1, 11)}, .largest_step = 1h});
+    wire::Pulse pulse;
+    pulse.mark = mark_at(0, 10);
+    pulse.date = UtcTime{5h};
+    pulse.peers_marks.push_back(mark_at(1, 11));
+    pulse.largest_step = 1h;
+    first.on_pulse(Address{0}, pulse);
     control::StoreWitness second(first.seen());
     second.on_pulse(Address{0}, {.mark = mark_at(0, 20), .date = UtcTime{6h}, .peers_marks = {mark_at(1, 21)}});
     wire::Hello hello;
