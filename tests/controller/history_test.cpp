@@ -384,7 +384,11 @@ TEST(StoresSeen, AreHandedBackByTheNextRunUntilEachGatewayHasCheckedItsOwn) {
     pulse.largest_step = 1h;
     first.on_pulse(Address{0}, pulse);
     control::StoreWitness second(first.seen());
-    second.on_pulse(Address{0}, {.mark = mark_at(0, 20), .date = UtcTime{6h}, .peers_marks = {mark_at(1, 21)}});
+    wire::Pulse later;
+    later.mark = mark_at(0, 20);
+    later.date = UtcTime{6h};
+    later.peers_marks.push_back(mark_at(1, 21));
+    second.on_pulse(Address{0}, later);
     wire::Hello hello;
     control::StoreWitness(second.seen()).testify(hello);
     EXPECT_THAT(hello.seen.marks, testing::UnorderedElementsAre(wire::DatedMark{mark_at(0, 20), UtcTime{6h}},
