@@ -5,9 +5,10 @@ Known from the bridge's own tests, and shown again by the connectors' tester, a 
 ## Retained `admitted`: fixed
 **Cause.** Every status was retained for 4 s, so a subscriber that came after the bridge's death was told `admitted`.
 
-**Fix.** Renewals of `admitted` are not retained. The change to it is, for the shortest life that MQTT has, 1 s, since it has to displace the retained mark. An empty message would clear that at once, but every subscriber would get it, and fail to parse it.
+**Fix.** `admitted` is never retained. The retained status before it is sent once more, as no longer valid and with the shortest life that MQTT has, 1 s. An empty message would clear that at once, but every subscriber would get it, and fail to parse it.
+A first fix retained the admission itself for that second, so a bridge that died just then still left a promise.
 
-**Cost.** A new subscriber waits up to 2 s for an admitted flow's status. A bridge that dies just after admitting a flow still leaves that for 1 s, which a broker may round up to 2 s.
+**Cost.** A new subscriber waits up to 2 s for an admitted flow's status, and may meanwhile see the ended one. Each admission takes one more message.
 
 **Test.** `MqttPublisher.LeavesNoPromiseWithTheBroker`, and `test_retained_status_does_not_outlive_the_bridge`.
 

@@ -4,7 +4,6 @@
 #include "punctual/bridge/mqtt_publisher.hpp"
 #include "punctual/bridge/register_bank.hpp"
 #include "punctual/client/value.hpp"
-#include "support/known_issue.hpp"
 
 namespace punctual::bridge {
 namespace {
@@ -145,28 +144,25 @@ TEST_F(Writes, ThatGoOnKeepADeadValveOpenSoThatItIsMarked) {
 TEST(MqttPublisher, LeavesNoPromiseWithTheBroker) {
     OneValve port;
     MqttMessage last;
+    MqttMessage retained;
+    const auto publish = [&](const MqttMessage& message) {
+        last = message;
+        if (message.retained && message.topic != "p/bridge") retained = message;
+    };
     MqttPublisher publisher(
-        port, "p", [&](const MqttMessage& message) { last = message; }, [] { return UtcTime{}; }, [] { return ""; });
+        port, "p", publish, [] { return UtcTime{5s}; }, [] { return ""; });
     port.enter(FlowState::degraded);
-    EXPECT_TRUE(last.retained);
-    EXPECT_EQ(last.life, MqttPublisher::status_life);
+    EXPECT_EQ(retained.life, MqttPublisher::status_life);
 
     port.enter(FlowState::admitted);
-    EXPECT_TRUE(last.retained) << "the mark would stay";
-    EXPECT_EQ(last.life, 1s);
+    EXPECT_THAT(last.text, testing::HasSubstr("admitted"));
+    EXPECT_THAT(retained.text, testing::HasSubstr("degraded"));
+    EXPECT_THAT(retained.text, testing::HasSubstr("\"valid_until_ms\":5000"));
+    EXPECT_EQ(retained.life, 1s) << "the mark would stay";
 
     publisher.renew();
     EXPECT_THAT(last.text, testing::HasSubstr("admitted"));
     EXPECT_FALSE(last.retained);
-}
-
-TEST(MqttPublisher, KnownIssueAnAdmissionIsRetainedForASecond) {
-    OneValve port;
-    MqttMessage last;
-    MqttPublisher publisher(
-        port, "p", [&](const MqttMessage& message) { last = message; }, [] { return UtcTime{}; }, [] { return ""; });
-    port.enter(FlowState::admitted);
-    expect_known_issue(last.retained ? last.life.value().count() : 0, {.right = 0, .at_worst = 1});
 }
 
 TEST(MqttPublisher, DatesAReadingByTheClockAsItIsNow) {

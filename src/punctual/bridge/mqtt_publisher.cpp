@@ -48,7 +48,7 @@ void MqttPublisher::on_directory(const Directory& directory) {
         listed.resize(std::max<std::size_t>(listed.size(), number(id) + 1));
         const Tag* before = find(id);
         listed[number(id)] = {formats.at(id), entry.name, topic_level(entry.name),
-                              before != nullptr ? before->state : FlowState::pending};
+                              before != nullptr ? before->status : std::nullopt};
     }
     tags_ = std::move(listed);
     for (const FlowEntry& entry : directory.flows) port_.open(entry.spec.id);
@@ -68,7 +68,7 @@ void MqttPublisher::on_reading(const Reading& reading) {
     const Values values = tag->format.unpack(reading.payload);
     Json json{{"flow", tag->name},
               {"value", nullptr},
-              {"quality", name(quality_of(values, age <= life, tag->state))},
+              {"quality", name(quality_of(values, age <= life, tag->status ? tag->status->state : FlowState::pending))},
               {"sampled_ms", unix_ms(sampled)},
               {"valid_until_ms", unix_ms(sampled + life)},
               {"serial", reading.serial},
@@ -79,26 +79,34 @@ void MqttPublisher::on_reading(const Reading& reading) {
               std::chrono::ceil<std::chrono::seconds>(life) + 1s});
 }
 
-void MqttPublisher::on_status(const FlowStatus& status) {
-    if (Tag* tag = find(status.flow)) tag->state = status.state;
-    publish_status(status, true);
-}
+void MqttPublisher::on_status(const FlowStatus& status) { publish_status(status, true); }
 
-void MqttPublisher::publish_status(const FlowStatus& status, bool is_change) {
-    const Tag* tag = find(status.flow);
-    if (tag == nullptr) return;
+MqttMessage MqttPublisher::status_message(const Tag& tag, const FlowStatus& status, Duration validity) const {
     // The controller knows only that it hears no gateway, and would send an engineer to look at them.
     const std::string refusal = turned_away_();
     const std::string reason = refusal.empty() ? status.reason : "the gateways turn this bridge away: " + refusal;
-    Json json{{"flow", tag->name}, {"state", name(status.state)},
-              {"reason", reason},  {"deadline_ms", to_ms(status.deadline)},
-              {"q", status.q},     {"valid_until_ms", unix_ms(time_of_day_() + status_life)}};
-    json.update(columns_of(tag->format));
-    // A retained promise would outlive the bridge. It only takes the place of the mark before it, as briefly as a
-    // broker allows: the other way to end that is an empty message, which subscribers could not parse.
-    const bool promise = status.state == FlowState::admitted;
-    publish_({prefix_ + "/status/" + tag->level, text_of(json), is_change || !promise,
-              promise && is_change ? 1s : status_life, is_change});
+    Json json{{"flow", tag.name}, {"state", name(status.state)},
+              {"reason", reason}, {"deadline_ms", to_ms(status.deadline)},
+              {"q", status.q},    {"valid_until_ms", unix_ms(time_of_day_() + validity)}};
+    json.update(columns_of(tag.format));
+    return {prefix_ + "/status/" + tag.level, text_of(json), status.state != FlowState::admitted, status_life};
+}
+
+void MqttPublisher::publish_status(const FlowStatus& status, bool is_change) {
+    Tag* tag = find(status.flow);
+    if (tag == nullptr) return;
+    const std::optional<FlowStatus> before = std::exchange(tag->status, status);
+    if (status.state == FlowState::admitted && before && before->state != FlowState::admitted) {
+        // Ends the retained status: it is valid no longer, and has the shortest life that a broker allows. An empty
+        // message would end it at once, but subscribers could not parse that.
+        MqttMessage ended = status_message(*tag, *before, 0s);
+        ended.life = 1s;
+        ended.may_wait = true;
+        publish_(ended);
+    }
+    MqttMessage message = status_message(*tag, status, status_life);
+    message.may_wait = is_change;
+    publish_(message);
 }
 
 void MqttPublisher::renew() {

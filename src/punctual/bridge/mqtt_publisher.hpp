@@ -11,7 +11,7 @@ namespace punctual::bridge {
 /// Turns a plant's readings and status into MQTT messages. It does no I/O.
 ///
 /// A will covers one topic only, so each flow's retained status is a lease: the broker discards it unless it is
-/// renewed. `admitted` is repeated, and not kept.
+/// renewed. `admitted` is repeated, and never retained, as it would outlive the bridge.
 class MqttPublisher final : private ControlListener {
 public:
     static constexpr std::chrono::seconds status_life = 4s;
@@ -38,13 +38,14 @@ private:
         PayloadFormat format;
         std::string name;  ///< Empty if there is no such flow.
         std::string level;
-        FlowState state = FlowState::pending;
+        std::optional<FlowStatus> status;  ///< The last that was published.
     };
 
     void on_reading(const Reading& reading) override;
     void on_status(const FlowStatus& status) override;
     void on_directory(const Directory& directory) override;
     void publish_status(const FlowStatus& status, bool is_change);
+    [[nodiscard]] MqttMessage status_message(const Tag& tag, const FlowStatus& status, Duration validity) const;
     [[nodiscard]] Tag* find(FlowId flow);
 
     ControlPort& port_;
