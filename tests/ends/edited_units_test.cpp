@@ -127,11 +127,24 @@ TEST_F(EditedUnits, AReadingInUnitsThatTheListsHaveNeverHadIsAFault) {
     }
 }
 
-TEST_F(EditedUnits, KnownIssueAValveRefusesCommandsBetweenARespellingAndItsNewFile) {
+TEST_F(EditedUnits, AUsualRespellingStopsNeitherValveNorSensorWithEitherFile) {
+    edit({"%"});
+    copy_file();
+    for (const char* units : {"pct", "percent", "%"}) {
+        edit({units});
+        for (int file = 0; file < 2; ++file) {
+            EXPECT_EQ(read(), Label{in(units)});
+            EXPECT_EQ(confirm(), Label{in(units)});
+            copy_file();
+        }
+    }
+}
+
+TEST_F(EditedUnits, KnownIssueAValveRefusesCommandsBetweenAnUnusualRespellingAndItsNewFile) {
     edit({"%"});
     copy_file();
     ASSERT_TRUE(confirm());
-    edit({"pct"});
+    edit({"% open"});
     commands.clear();
     confirm();
     expect_known_issue(commands.size(), {.right = 1, .at_worst = 0U});

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 
+#include "punctual/core/units.hpp"
+
 namespace punctual {
 
 bool fills_in(std::span<const Variable> fuller, std::span<const Variable> sparser) {
     return std::ranges::equal(fuller, sparser, [](const Variable& full, Variable sparse) {
-        if (sparse.units.empty()) sparse.units = full.units;
+        if (sparse.units.empty() || same_unit(sparse.units, full.units)) sparse.units = full.units;
         return meaning_of({&full, 1}) == meaning_of({&sparse, 1});
     });
 }

@@ -6,11 +6,12 @@
 
 namespace punctual {
 
-/// Whether `fuller` says all that `sparser` does. It may add units where `sparser` leaves them blank.
+/// Whether `fuller` says all that `sparser` does. It may respell units, and add them where `sparser` has none.
 bool fills_in(std::span<const Variable> fuller, std::span<const Variable> sparser);
 
-/// Those of a flow's revisions that only filled in blank units, and so changed no value. A blank is filled in once:
-/// after `float`, `float[bar]` and `float` again, `float[kPa]` is a change, since a device may still have bar.
+/// Those of a flow's revisions that only respelt units or filled in blank ones, and so changed no value.
+/// A blank is filled in once: after `float`, `float[bar]` and `float` again, `float[kPa]` is a change, since a device
+/// may still have bar.
 class Fillings {
 public:
     Fillings() = default;

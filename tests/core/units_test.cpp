@@ -1,0 +1,33 @@
+#include "punctual/core/units.hpp"
+
+#include <gtest/gtest.h>
+
+namespace punctual {
+namespace {
+
+using Pairs = std::vector<std::pair<std::string, std::string>>;
+
+TEST(Units, AreTheSameInTheirUsualSpellings) {
+    for (const auto& [one, other] :
+         Pairs{{"%", "percent"}, {"°C", "deg C"}, {"m3/h", "m³ / hr"}, {"bar(g)", "BARG"}, {"drums/h", "drums/hour"}})
+        EXPECT_TRUE(same_unit(one, other) && same_unit(other, one)) << one;
+}
+
+TEST(Units, DifferWhereverTheyMight) {
+    for (const auto& [one, other] : Pairs{{"mbar", "Mbar"},
+                                          {"mPa", "MPa"},
+                                          {"bar", "barg"},
+                                          {"barg", "bara"},
+                                          {"°C", "C"},
+                                          {"m3/h", "Nm3/h"},
+                                          {"m3/h", "m3"},
+                                          {"t/h", "ton/h"},
+                                          {"m s", "ms"},
+                                          {"s", "S"},
+                                          {"", "%"},
+                                          {"%|pct", "%"}})
+        EXPECT_FALSE(same_unit(one, other) || same_unit(other, one)) << one;
+}
+
+}  // namespace
+}  // namespace punctual
