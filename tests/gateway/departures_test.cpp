@@ -555,29 +555,108 @@ struct UnmetNewcomer : Renamings {
         cluster.run_for(10s);
         return ask_all(cluster);
     }
+    void expect_whole_with_no_witness() {
+        const Answer answer = ask_with_no_witness();
+        const auto is_missing = [&](const auto& each) { return !answer.serials.contains(each.arrival.serial); };
+        EXPECT_EQ(std::ranges::count_if(cluster.handovers, is_missing), 0);
+        EXPECT_TRUE(answer.whole);
+    }
 };
 
-TEST_F(UnmetNewcomer, IsALossIfItIsRemovedWithTheOnlyGatewayThatMetIt) {
+TEST_F(UnmetNewcomer, TakesNoRowAwayIfItIsRemovedWithTheOnlyGatewayThatMetIt) {
     run_beside_the_first();
     for (const std::size_t gateway : {0, 4}) cluster.remove(gateway);
-    const Answer answer = ask_with_no_witness();
-    ASSERT_LT(answer.serials.size(), cluster.handovers.size());
-    EXPECT_FALSE(answer.whole);
+    expect_whole_with_no_witness();
 }
 
-TEST_F(UnmetNewcomer, KnownIssueIsLostInSilenceIfBothGetNewMachines) {
+TEST_F(UnmetNewcomer, TakesNoRowAwayIfBothGetNewMachines) {
     run_beside_the_first();
     for (const std::size_t gateway : {0, 4}) replace_machine(cluster, gateway, Provisioned::later);
-    const Answer answer = ask_with_no_witness();
-    ASSERT_LT(answer.serials.size(), cluster.handovers.size());
-    expect_known_issue(answer.whole, {.right = false, .at_worst = true});
+    expect_whole_with_no_witness();
 }
 
-TEST_F(UnmetNewcomer, KnownIssueIsALossThoughItNeverRan) {
+TEST_F(UnmetNewcomer, IsNoLossIfItNeverRan) {
     for (const std::size_t gateway : {0, 4}) cluster.remove(gateway);
-    const Answer answer = ask_with_no_witness();
-    ASSERT_EQ(answer.serials.size(), cluster.heard.size());
-    expect_known_issue(answer.whole, {.right = true, .at_worst = false});
+    expect_whole_with_no_witness();
+}
+
+TEST_F(UnmetNewcomer, SaysWhyItAndOneOtherDeliverNothing) {
+    run_beside_the_first();
+    EXPECT_THAT(cluster.pulses.at(0).trouble, HasSubstr("GW-4 is new"));
+    EXPECT_THAT(cluster.pulses.at(4).trouble, HasSubstr("once two other gateways have met it"));
+}
+
+TEST_F(UnmetNewcomer, IsNotEnrolledByAnother) {
+    cluster.directory.devices.push_back(all.devices.at(5));
+    replace_machine(cluster, 5, Provisioned::later);
+    cluster.start(5);
+    run_beside_the_first();
+    for (const std::size_t gateway : {0, 4, 5}) replace_machine(cluster, gateway, Provisioned::later);
+    expect_whole_with_no_witness();
+}
+
+/// GW-1 has seen GW-4 for a second, and is off again.
+struct MetNewcomer : UnmetNewcomer {
+    MetNewcomer() {
+        for (const std::size_t gateway : {0, 1, 4}) cluster.start(gateway);
+        cluster.run_for(1s);
+        for (const std::size_t gateway : {0, 1, 4}) cluster.power_off(gateway);
+    }
+    void expect_a_warning_with_no_witness() {
+        const Answer answer = ask_with_no_witness();
+        ASSERT_LT(answer.serials.size(), cluster.handovers.size());
+        EXPECT_FALSE(answer.whole);
+    }
+};
+
+TEST_F(MetNewcomer, IsALossIfItIsRemovedWithTheOnlyGatewayThatSharedItsRows) {
+    run_beside_the_first();
+    for (const std::size_t gateway : {0, 4}) cluster.remove(gateway);
+    expect_a_warning_with_no_witness();
+}
+
+TEST_F(MetNewcomer, DeliversOnANewMachineThatOnlyOneHasMetAndIsMissedWithThatOne) {
+    replace_machine(cluster, 4, Provisioned::later);
+    run_beside_the_first();
+    for (const std::size_t gateway : {0, 4}) replace_machine(cluster, gateway, Provisioned::later);
+    expect_a_warning_with_no_witness();
+}
+
+TEST_F(MetNewcomer, HasToBeMetAgainOnceItHasLeftAndIsBack) {
+    cluster.remove(4);
+    expect_whole_with_no_witness();
+    for (const std::size_t gateway : {0, 1, 2}) cluster.stop(gateway);
+    cluster.directory.devices.push_back(all.devices.at(4));
+    ++cluster.directory.version;
+    run_beside_the_first();
+    for (const std::size_t gateway : {0, 4}) replace_machine(cluster, gateway, Provisioned::later);
+    expect_whole_with_no_witness();
+}
+
+/// GW-2 first starts while GW-1 is off, and delivers beside GW-0. The parameter is whether it is then removed.
+class UnmetFounder : public ::testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(Departures, UnmetFounder, ::testing::Bool());
+
+TEST_P(UnmetFounder, IsALossIfItGoesWithTheOnlyGatewayThatMetIt) {
+    Cluster cluster(3);
+    for (const std::size_t gateway : {0, 1, 2}) replace_machine(cluster, gateway);
+    const auto run = [&](std::initializer_list<std::size_t> gateways) {
+        cluster.run_for(10ms);
+        cluster.known_lives.clear();
+        for (const std::size_t gateway : gateways) {
+            if (cluster.is_listed(gateway)) cluster.start(gateway);
+        }
+        cluster.run_with_readings(10s, 100ms);
+    };
+    run({0, 1});
+    cluster.stop(1);
+    run({2});
+    for (const std::size_t gateway : {0, 2}) replace_machine(cluster, gateway, Provisioned::later);
+    if (GetParam()) cluster.remove(2);
+    run({0, 1, 2});
+    const Answer answer = ask_all(cluster);
+    ASSERT_LT(answer.serials.size(), cluster.handovers.size());
+    EXPECT_FALSE(answer.whole);
 }
 
 TEST_F(Renamings, WhoseNewcomerNeverStartsHoldUpNoRepairAndAreNoLossIfUndone) {

@@ -120,7 +120,15 @@ void Ring::review_last_resort(Instant now, bool own_disk_works) {
     needs_last_resort_ = peers + (own_disk_works && !is_changing(self_) ? 1 : 0) < 2;
 }
 
+bool Ring::is_unenrolled(Address gateway) const {
+    if (std::ranges::count(unenrolled_, gateway) == 0) return false;
+    // A blank disk knows of nobody until the first offer, so it goes by each peer's word.
+    const Member* peer = find(gateway);
+    return peer == nullptr || peer->pong.unenrolled || std::ranges::count(unenrolled_, self_) == 0;
+}
+
 bool Ring::counts(Address gateway) const {
+    if (is_unenrolled(gateway)) return false;
     if (is_changing(gateway)) return stage_ == GatewayChange::Stage::leaving || needs_last_resort_;
     return gateway == self_ ? is_listed_ : find(gateway) != nullptr;
 }

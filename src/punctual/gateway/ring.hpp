@@ -39,6 +39,8 @@ public:
     Ring(Address self, Outlet<wire::ToPeer>& outlet) : self_(self), outlet_(outlet) {}
 
     void set_directory(const Directory& directory);
+    /// See `Enrolment`.
+    void set_unenrolled(std::vector<Address> gateways) { unenrolled_ = std::move(gateways); }
     void on_link_up(Instant now, LinkId link, Address address);
     void on_link_down(Instant now, LinkId link);
     void on_pong(Instant now, Address from, const wire::Pong& pong);
@@ -68,9 +70,10 @@ public:
     [[nodiscard]] const Quorum& quorum() const { return quorum_; }
     /// Whether that gateway is being added or removed. Homes are laid out without it.
     [[nodiscard]] bool is_changing(Address gateway) const { return gateway == changing_; }
+    [[nodiscard]] bool is_unenrolled(Address gateway) const;
     /// Whether a copy on that gateway's disk is one of the two that a batch needs. The disk of a gateway that is off
-    /// the lists never is, nor is a newcomer's. A leaver's is while it has a vote, and after that only as a last
-    /// resort.
+    /// the lists or not enrolled never is, nor is a newcomer's. A leaver's is while it has a vote, and as a last resort
+    /// while it retires.
     [[nodiscard]] bool counts(Address gateway) const;
     [[nodiscard]] const Member* find(Address address) const;
     [[nodiscard]] std::string name_of(Address address) const;
@@ -88,6 +91,7 @@ private:
     std::string self_name_;
     Outlet<wire::ToPeer>& outlet_;
     std::vector<Member> others_;
+    std::vector<Address> unenrolled_;
     Quorum quorum_;
     bool is_listed_ = false;
     std::optional<Address> changing_;

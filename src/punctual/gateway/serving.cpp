@@ -46,10 +46,16 @@ std::string why_not_ready(Instant now, const BatchLog& log, const Ring& ring) {
     });
     const bool is_listed = ring.quorum().has_vote(ring.self()) || ring.is_changing(ring.self());
     if (!is_listed) return "it has been removed from the plant: switch it off";
-    if (!ring.counts(ring.self()))
+    if (ring.is_unenrolled(ring.self()) && peers == 1)
+        return "it is new, and its disk counts only once two other gateways have met it";
+    if (ring.is_changing(ring.self()) && !ring.counts(ring.self()))
         return peers >= 2 ? "" : "it is being added or removed, and reaches fewer than two gateways that work";
     if (peers >= (log.error() ? 2 : 1)) return {};
     if (log.error()) return "its disk has failed (" + *log.error() + "), and it reaches fewer than two that work";
+    for (const Ring::Member& member : ring.others()) {
+        if (member.works(now) && ring.is_unenrolled(member.address) && !ring.is_changing(member.address))
+            return member.name + " is new, and its disk counts only once two other gateways have met it";
+    }
     return "it reaches no other gateway with a working disk";
 }
 

@@ -29,7 +29,7 @@ void merge(StoreTable& table, StoreId id, const wire::GoneStore& news);
 
 /// Whether some rows may have been on these two alone.
 [[nodiscard]] bool went_together(const wire::StoreRecord& one, const wire::StoreRecord& other);
-/// Stands for whatever store a gateway had that left the lists before any store in the table had met it.
+/// Stands for whatever store a founder had that was removed or replaced before any store in the table had met it.
 [[nodiscard]] StoreId unmet_store(Address gateway);
 
 /// Settles each gone store for which no gateway has copies left to make. `listed` are the plant's gateways.

@@ -23,6 +23,12 @@ constexpr Duration offer_life = 6s;
 constexpr UtcTime the_beginning{};
 constexpr wire::TimeSpan all_time{the_beginning, UtcTime::max()};
 
+bool predates_enrolment(const Notes& notes) {
+    constexpr std::uint8_t version_with_enrolment = 4;
+    const auto note = notes.find(stores_note);
+    return note != notes.end() && open_record(note->second) && note->second[0] < version_with_enrolment;
+}
+
 std::string to_text(UtcTime time) {
     if (time == the_beginning) return "the beginning";
     const auto day = std::chrono::floor<std::chrono::days>(time);
@@ -58,9 +64,12 @@ StoreTracker::StoreTracker(Instant now, const GatewayConfig& config, const Direc
       marks_(config.life, notes, log_),
       second_copies_(log_),
       gone_dates_(now, notes, log_, clock_),
-      comeback_(notes, log_) {
+      comeback_(notes, log_),
+      enrolment_(address_, notes, log_) {
     set_directory(directory);
     open(config, directory, notes);
+    if (enrolment_.empty() && kept_.born_whole && kept_.doubt.blank) enrolment_.found();
+    if (enrolment_.empty() && (kept_.born_whole || predates_enrolment(notes))) enrolment_.adopt(kept_.table);
     // A mark of another store may have come with files that were copied over the folder.
     const auto left = from_note<wire::StoreMark>(log_.witness_at_start());
     if (left && left->store == kept_.id) check(*left);
@@ -127,6 +136,8 @@ void StoreTracker::set_directory(const Directory& directory, bool was_level) {
     }
     name_ = names_[address_];
     has_news_ = true;
+    enrolment_.set_directory(directory);
+    review_enrolment();
     follow_newcomer(directory);
     follow_leaver(directory, was_level);
     steps_ = directory.membership.steps;
@@ -178,6 +189,7 @@ void StoreTracker::tick(Instant now) {
         table_before_id_.reset();
     }
     if (const auto own = mark()) log_.set_witness(to_note(*own));
+    if (mark() && log_.has_saved(stores_note)) enrolment_.on_saved(kept_.table, listed_);
     review();
 }
 
@@ -283,6 +295,7 @@ void StoreTracker::note_last_seen(const wire::StoreMark& mark) {
 
 void StoreTracker::describe(Address peer, wire::Offer& offer) const {
     offer.stores = table_before_id_.value_or(kept_.table);
+    offer.enrolled = enrolled_;
     offer.mark = mark();
     if (const auto seen = marks_.witnessed().find(peer); seen != marks_.witnessed().end())
         offer.receivers_mark = seen->second;
@@ -304,6 +317,7 @@ void StoreTracker::on_offer(Instant now, Address from, const wire::Offer& offer)
     inherit_trims();
     widen_doubt(offer.stores);
     merge(kept_.table, offer.stores);
+    offer.enrolled ? enrolment_.merge(*offer.enrolled) : enrolment_.adopt(offer.stores);
     if (theirs) check(*theirs);
     retire_others();
     // Only now, since a table that is out of date would find stores gone again, and at a later time.
@@ -366,13 +380,20 @@ std::vector<StoreId> StoreTracker::retire_unlisted(StoreTable& table) const {
 std::vector<StoreId> StoreTracker::retire_unmet(StoreTable& table) const {
     std::vector<StoreId> unmet;
     for (const auto& [gateway, name] : names_) {
-        if (!table.founded || is_listed(gateway) ||
+        if (!enrolment_.is_founder(gateway) || is_listed(gateway) ||
             std::ranges::count(table.stores, gateway, &StoreRecord::address) > 0)
             continue;
         const GoneStore gone{.span = {the_beginning, clock_.utc(now_) + clock_.error()}, .unlisted = true};
         merge(table, StoreRecord{unmet.emplace_back(unmet_store(gateway)), gateway, name, lists_version_, gone});
     }
     return unmet;
+}
+
+void StoreTracker::review_enrolment() {
+    if (std::exchange(enrolled_, enrolment_.entries()) != enrolled_) has_news_ = true;
+    std::vector<Address> unenrolled = listed_;
+    std::erase_if(unenrolled, [this](Address gateway) { return enrolment_.has(gateway); });
+    ring_.set_unenrolled(std::move(unenrolled));
 }
 
 void StoreTracker::follow_clock() {
@@ -459,15 +480,19 @@ void StoreTracker::finish_catching_up() {
     // A plant whose stores are all blank, and none from its founding, has lost every one that it had.
     const bool all_are_blank = !kept_.table.founded && losses_.empty();
     const auto is_earlier = [&](const StoreRecord& store) { return store.address == address_ && store.gone; };
-    if (kept_.doubt.blank && (kept_.doubt.ran_before || all_are_blank) &&
-        std::ranges::none_of(kept_.table.stores, is_earlier)) {
+    if (!kept_.doubt.blank || std::ranges::any_of(kept_.table.stores, is_earlier)) return;
+    if (kept_.doubt.ran_before || all_are_blank) {
         retire_unknown(StoreId{ids_.bits()});
+    } else if (!kept_.born_whole && enrolment_.is_founder(address_)) {
+        // This is not its first folder, and that one may have run beside a store that is lost.
+        retire_unknown(unmet_store(address_));
     }
 }
 
 void StoreTracker::review() {
     follow_clock();
     comeback_.review();
+    review_enrolment();
     review_handover();
     if (!heard_.empty()) {
         for (const StoreId id : retire_unmet(kept_.table)) gone_dates_.on_gone(id, now_);

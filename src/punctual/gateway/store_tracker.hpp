@@ -7,6 +7,7 @@
 
 #include "punctual/core/random.hpp"
 #include "punctual/gateway/comeback.hpp"
+#include "punctual/gateway/enrolment.hpp"
 #include "punctual/gateway/gone_dates.hpp"
 #include "punctual/gateway/handover.hpp"
 #include "punctual/gateway/plant_clock.hpp"
@@ -28,7 +29,7 @@ class StoreTracker {
 public:
     struct Neighbours {
         BatchLog& log;
-        const Ring& ring;
+        Ring& ring;
         const PlantClock& clock;
     };
 
@@ -130,11 +131,12 @@ private:
     void succeed_earlier_store();
     /// Returns the stores that it has found gone.
     std::vector<StoreId> retire_unlisted(StoreTable& table) const;
-    /// The same for gateways that have left with no store on record. Only a lost store may have met theirs.
+    /// The same for founders that have left with no store on record. Only a lost store may have met theirs.
     std::vector<StoreId> retire_unmet(StoreTable& table) const;
     void follow_newcomer(const Directory& directory);
     void follow_leaver(const Directory& directory, bool was_level);
     void review_handover();
+    void review_enrolment();
     void follow_clock();
     void inherit_trims();
     void make_second_copies();
@@ -155,7 +157,7 @@ private:
     [[nodiscard]] std::string trouble_in(const wire::TimeSpan& dated, const wire::TimeSpan& stored) const;
 
     BatchLog& log_;
-    const Ring& ring_;
+    Ring& ring_;
     const PlantClock& clock_;
     Address address_;
     std::string name_;
@@ -172,6 +174,7 @@ private:
     SecondCopies second_copies_;
     GoneDates gone_dates_;
     Comeback comeback_;
+    Enrolment enrolment_;
     Handover handover_;
 
     Kept kept_;
@@ -184,6 +187,7 @@ private:
     /// back, that was no help to the rows that it lacked.
     std::vector<StoreId> copied_for_;
     std::vector<StoreLoss> losses_;
+    std::vector<wire::Enrolled> enrolled_;  ///< As peers are told.
     std::map<Address, Heard> heard_;
     std::set<Address> level_with_;
     bool has_news_ = false;

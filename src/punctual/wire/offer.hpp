@@ -40,6 +40,20 @@ struct Misdated {
     static auto fields(auto& self) { return std::tie(self.step, self.ahead); }
 };
 
+/// Whether a gateway's disk may hold one of a row's two copies. See gateway/enrolment.hpp.
+struct Enrolled {
+    Address gateway{};
+    std::uint32_t departures = 0;  ///< It had left the lists so often. After the next time, it must begin again.
+    bool counts = false;
+    bool is_founder = false;
+    std::vector<Address> saved_by;  ///< Until it counts, the gateways that have its store on their disks. In order.
+
+    bool operator==(const Enrolled&) const = default;
+    static auto fields(auto& self) {
+        return std::tie(self.gateway, self.departures, self.counts, self.is_founder, self.saved_by);
+    }
+};
+
 /// What the sender holds that the receiver should hold too, and what it knows of every store.
 struct Offer {
     Holdings batches;
@@ -56,6 +70,7 @@ struct Offer {
     std::uint64_t stored_bytes = 0;
     Duration keeps_for{};
     bool coarse = false;  ///< `batches` had too many gaps for a message, so it names some that the sender lacks.
+    std::optional<std::vector<Enrolled>> enrolled;  ///< Nothing from 0.3.0.
 
     [[nodiscard]] bool well_formed() const {
         return batches.well_formed() && stores.well_formed() && taken.well_formed() && damage.batches.well_formed() &&
@@ -64,7 +79,7 @@ struct Offer {
     static auto fields(auto& self) {
         return std::tie(self.batches, self.stores, self.mark, self.receivers_mark, self.checked_mark, self.awaits_offer,
                         self.awaits_taken, self.taken, self.damage, self.trimmed, self.misdated, self.stored_bytes,
-                        self.keeps_for, self.coarse);
+                        self.keeps_for, self.coarse, self.enrolled);
     }
 };
 

@@ -62,9 +62,10 @@ struct Pong {
     Duration running_for{};  ///< As in `Pulse`.
     bool lacks_radios = false;
     std::vector<TimeSpan> former_dates;  ///< What the time would be now, but for its own last few seconds' steps.
+    bool unenrolled = false;
     static auto fields(auto& self) {
         return std::tie(self.ping_sent_at, self.utc, self.disk, self.controllers, self.crowded, self.running_for,
-                        self.lacks_radios, self.former_dates);
+                        self.lacks_radios, self.former_dates, self.unenrolled);
     }
 };
 
