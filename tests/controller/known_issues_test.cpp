@@ -120,23 +120,5 @@ TEST_F(FourthRelapse, LimitIsFreeAgainOnceAnotherGatewayHasGoneAndCome) {
     expect_known_issue(promised_for, {.right = testing::Lt(1s), .at_worst = testing::Le(2s)});
 }
 
-/// The last gateway tells the controller of a replacement. The first, which passes on the readings, is cut off from it.
-TEST_F(OneSensor, KnownIssueAReplacedTransmitterIsHeardThroughAGatewayWithOldLists) {
-    Seat& seat = add({pressure});
-    admit(seat, pressure);
-    Directory replaced = directory;
-    ++replaced.version;
-    ++replaced.devices[number(pressure_device)].hardware;
-    heard_only_by = LinkId{2};
-    tell(wire::DirectoryUpdate{replaced});
-    heard_only_by = LinkId{0};
-    tell(wire::DirectoryUpdate{directory});
-    run_for(1s);
-    seat.readings.clear();
-    readings(400);
-    ASSERT_EQ(seat.controller.directory().version, replaced.version);
-    expect_known_issue(seat.readings.size(), {.right = testing::Eq(0U), .at_worst = testing::Le(400U)});
-}
-
 }  // namespace
 }  // namespace punctual::controller_test

@@ -5,7 +5,6 @@ import signal
 import subprocess
 from pathlib import Path
 
-from known_issue import equal_to, expect_known_issue
 from live_plant import FLOWS, ServingTest, eventually
 
 FAILING_SAFE = FLOWS.replace(",q\n", ",q,fail_safe_value\n").rstrip() + ",0\n"
@@ -50,14 +49,16 @@ class SlowerValve(ServingTest):
         (self.plant / "flows.csv").write_text(FAILING_SAFE)
         self.assertEqual(self.attempt("apply", self.plant, "--dry-run")[0]["differences"], [])
 
-    def test_known_issue_two_small_edits_outgrow_the_watchdog_unnoticed(self) -> None:
+    def test_two_small_edits_do_not_outgrow_the_watchdog(self) -> None:
+        self.run_valve_from(shutil.copytree(self.state / "devices", self.scratch / "elsewhere"))
         (self.plant / "flows.csv").write_text(FAILING_SAFE.replace("down,250", "down,700"))
         self.punctual("apply", self.plant)
         (self.plant / "flows.csv").write_text(FAILING_SAFE.replace("down,250", "down,2000"))
-        [outcome] = self.attempt("apply", self.plant)
-        expect_known_issue(len(outcome["kept"]), right=equal_to(1), at_worst=equal_to(0))
+        for options in [], ["--files-copied"]:
+            [outcome] = self.attempt("apply", self.plant, *options)
+            self.assertEqual(len(outcome["kept"]), 1)
 
-    def test_known_issue_one_whose_trial_of_a_faster_period_is_undone_runs_on(self) -> None:
+    def test_one_whose_trial_of_a_faster_period_is_undone_runs_on(self) -> None:
         (self.plant / "flows.csv").write_text(FAILING_SAFE.replace("down,250", "down,4000"))
         self.attempt("apply", self.plant)
         self.punctual("apply", self.plant, "--files-copied")
@@ -71,16 +72,29 @@ class SlowerValve(ServingTest):
         trial.send_signal(signal.SIGINT)
         self.assertIn("stays as it was", trial.communicate()[0])
         self.punctual("watch", "PV-1.OUT", "--for", "12")
-        expect_known_issue(self.trips() - self.trips_at_the_start, right=equal_to(0), at_worst=lambda trips: trips < 9)
+        self.assertEqual(self.trips(), self.trips_at_the_start)
 
-    def test_known_issue_one_that_is_left_with_its_old_file_is_marked(self) -> None:
-        self.run_valve_from(shutil.copytree(self.state / "devices", self.scratch / "elsewhere"))
+    def test_one_that_passes_its_trial_of_a_faster_period_gets_the_shorter_watchdog(self) -> None:
+        self.run_valve_from(self.state / "devices")
+        (self.plant / "flows.csv").write_text(FAILING_SAFE.replace("down,250", "down,2000"))
+        self.punctual("apply", self.plant)
+        (self.plant / "flows.csv").write_text(FAILING_SAFE)
+        self.punctual("apply", self.plant, "--watch", "4")
+        self.assert_slowed_without_a_trip()
+
+    def test_one_that_is_left_with_its_old_file_is_marked(self) -> None:
+        elsewhere: Path = shutil.copytree(self.state / "devices", self.scratch / "elsewhere")
+        old_file = shutil.copy(elsewhere / "PV-1.device", self.scratch)
+        self.run_valve_from(elsewhere)
         self.attempt("apply", self.plant)
-        self.punctual("apply", self.plant, "--files-copied")
+        shutil.copy(self.state / "devices/PV-1.device", elsewhere)
+        self.punctual("apply", self.plant)
+        shutil.copy(old_file, elsewhere)
         eventually(lambda: self.trips() >= self.trips_at_the_start + 3)
         seen = self.attempt("watch", "PV-1.OUT", "--for", "2")
-        states = [line["state"] for line in seen if line["event"] == "status"]
-        expect_known_issue(states[-1], right=equal_to("degraded"), at_worst=equal_to("admitted"))
+        status = [line for line in seen if line["event"] == "status"][-1]
+        self.assertEqual(status["state"], "degraded")
+        self.assertIn("PV-1.device", status["reason"])
 
     def test_one_on_another_machine_keeps_its_pace_until_it_has_its_file(self) -> None:
         elsewhere: Path = shutil.copytree(self.state / "devices", self.scratch / "elsewhere")

@@ -53,12 +53,24 @@ TEST(Messages, KnownIssueAQAboveTheHighestClassIsRoundedDown) {
     expect_known_issue(q_classes.at(message.q_class), {.right = testing::Ge(flow.q), .at_worst = testing::Ge(0.999)});
 }
 
+TEST(ProofBodies, AValvesWatchdogTakesNoRoomAndIsRoundedUpByLittle) {
+    ProofBody body{.report = ProofBody::Report{}};
+    const std::size_t size = encode(body).size();
+    for (Duration watchdog = 1ms; watchdog <= 7 * 24h; watchdog = 1ms * (watchdog * 9 / 8 / 1ms + 1)) {
+        body.report = ProofBody::Report{.watchdog = watchdog};
+        EXPECT_EQ(encode(body).size(), size);
+        const Duration told = decode_proof(encode(body)).value().report.value().watchdog.value();
+        EXPECT_GE(told, watchdog);
+        EXPECT_LE(told, watchdog <= 4s ? watchdog : scaled(watchdog, 1.0005));
+    }
+}
+
 TEST(ProofBodies, AReportComesBackWithBoundsNoSmaller) {
     const PathReport sent{.verdict = Verdict::shed, .bound = 33'333us, .hops = 7, .via = Address{513}};
     const ProofBody got =
         decode_proof(encode(ProofBody{9, ProofBody::Report{sent, Serial{1} << 63, {}, {300, 7}}})).value();
     EXPECT_EQ(got.beat, 9);
-    const auto& [path, next_serial, sending, boot, state, spare, meaning] = got.report.value();
+    const auto& [path, next_serial, sending, boot, state, spare, meaning, watchdog] = got.report.value();
     EXPECT_EQ(meaning, Meaning::bare_float);
     EXPECT_EQ(std::tie(boot.count, boot.life), std::tuple(300, 7));
     EXPECT_FALSE(sending);

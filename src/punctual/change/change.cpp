@@ -30,8 +30,8 @@ constexpr const char* rollout_file = "apply.rollout";
 constexpr Duration worth_saying = 3s;
 /// For what a killed `apply` has left to be settled.
 constexpr Duration lock_patience = 10s;
-/// A device looks at its file once a second.
-constexpr Duration time_to_read_file = 3s;
+/// A device looks at its file once a second, and then reports a new watchdog three times.
+constexpr Duration time_to_read_file = 5s;
 
 /// In the state folder while a gateway is being removed, for a later run that has to judge whether it may go.
 struct SoundFlows {
@@ -108,6 +108,13 @@ bool changes_a_sensors_deadline(const Directory& before, const Directory& after)
         const auto old = deadlines.find(flow.spec.id);
         return flow.spec.direction == Direction::up && old != deadlines.end() && old->second != flow.spec.deadline;
     });
+}
+
+void set_watchdog(Instruments& instruments, FlowId valve, Duration watchdog) {
+    Instrument instrument = instruments.of(valve);
+    std::erase(instruments.listed, instrument);
+    instrument.watchdog = watchdog;
+    instruments.add(std::move(instrument));
 }
 
 std::string in_words(const std::optional<Position>& position) {
@@ -220,7 +227,7 @@ Outcome Change::apply(Duration watch) {
     const std::set<std::string> wanted = gateway_names(wanted_);
     const std::set<std::string> running = gateway_names(running_);
     std::erase_if(needed_gateways_, [&](const auto& name) { return wanted.contains(name) || !running.contains(name); });
-    slowed_ = slowed_valves();
+    compare_watchdogs();
     held_.insert(slowed_.begin(), slowed_.end());
 
     note_ungranted();
@@ -232,12 +239,13 @@ Outcome Change::apply(Duration watch) {
     await_channels(outcome);
     change_gateways(watch, outcome);
     trial_.await_admission(ids_of(resumed), watch);
-    const bool any_is_slowed = !slowed_.empty();
+    const bool has_interim_watchdogs = !slowed_.empty() || !hastened_.empty();
     await_files(outcome);
     std::vector<std::size_t> on_trial = screen(watch, outcome);
     on_trial.insert(on_trial.end(), resumed.begin(), resumed.end());
     try_out(std::move(on_trial), watch, outcome);
-    if (any_is_slowed) put_in_force(outcome);
+    hastened_.clear();
+    if (has_interim_watchdogs) put_in_force(outcome);
     note_ungranted();
     await_hop_key(outcome);
 
@@ -272,27 +280,41 @@ void Change::settle() {
     close_trial();
 }
 
-std::vector<std::size_t> Change::slowed_valves() const {
+void Change::compare_watchdogs() {
     const std::vector<FlowEntry> ungranted = live::read_ungranted(state_).flows;
-    const std::map<FlowId, PayloadFormat> formats = formats_of(running_);
-    std::vector<std::size_t> rows;
+    const std::map<FlowId, PayloadFormat> old_formats = formats_of(running_);
+    const std::map<FlowId, PayloadFormat> formats = formats_of(wanted_);
     for (std::size_t row = 0; row < wanted_.flows.size(); ++row) {
         const auto& [name, loop, valve] = wanted_.flows[row];
-        if (valve.direction != Direction::down || !formats.contains(valve.id)) continue;
-        const PayloadFormat& old = formats.at(valve.id);
-        // The last `apply` has written the longer watchdog, but only the operator knows if the device has it.
+        if (valve.direction != Direction::down || !old_formats.contains(valve.id)) continue;
+        const PayloadFormat& old = old_formats.at(valve.id);
+        const Duration old_gap = old.flow().period + old.flow().deadline;
+        if (formats.at(valve.id).watchdog() < old_gap && live::needs_trial(running_, before_.at(valve.id), valve))
+            hastened_[row] = old.watchdog();
+        // Of a valve that is not heard, only the operator knows whether it has the file that the last `apply` wrote.
         const bool may_lack_file = !options_.files_copied && std::ranges::count(ungranted, name, &FlowEntry::name) > 0;
-        const Duration watchdog = may_lack_file ? old.flow().period + old.flow().deadline : old.watchdog();
-        if (valve.period + valve.deadline > watchdog) rows.push_back(row);
+        const Duration watchdog = trial_.status(valve.id).watchdog.value_or(may_lack_file ? old_gap : old.watchdog());
+        if (valve.period + valve.deadline > std::max(watchdog, old_gap)) slowed_.push_back(row);
     }
-    return rows;
+}
+
+void Change::keep_old_watchdogs(Instruments& instruments, const std::vector<FlowEntry>& rows) const {
+    for (const auto& [row, watchdog] : hastened_) {
+        if (!held_.contains(row)) set_watchdog(instruments, rows[row].spec.id, watchdog);
+    }
 }
 
 void Change::await_files(Outcome& outcome) {
+    const auto reports_enough = [&](std::size_t row) {
+        const FlowSpec& valve = wanted_.flows[row].spec;
+        return trial_.status(valve.id).watchdog >= valve.period + valve.deadline;
+    };
+    const net::MachineTime end = net::machine_now() + time_to_read_file;
+    while (!std::ranges::all_of(slowed_, reports_enough) && net::machine_now() < end) trial_.pause();
     std::set<std::size_t> going_on;
     for (const std::size_t row : slowed_) {
         const FlowSpec& valve = wanted_.flows[row].spec;
-        if (!live::runs_from(state_, valve.device)) {
+        if (trial_.status(valve.id).watchdog ? !reports_enough(row) : !live::runs_from(state_, valve.device)) {
             keep(row,
                  "it would fail safe between commands. Give its device the new file, which has the longer watchdog, "
                  "and run this again with --files-copied",
@@ -303,7 +325,6 @@ void Change::await_files(Outcome& outcome) {
         if (!live::needs_trial(running_, before_.at(valve.id), valve)) held_.erase(row);
     }
     if (going_on.empty()) return;
-    for (const net::MachineTime end = net::machine_now() + time_to_read_file; net::machine_now() < end;) trial_.pause();
     put_in_force(outcome);
     // One that now fails its trial gets its old watchdog back too.
     std::erase_if(slowed_, [&](std::size_t row) { return going_on.contains(row); });
@@ -524,11 +545,9 @@ void Change::put_in_force(Outcome& outcome, const std::optional<GatewayStep>& st
     for (const std::size_t row : slowed_) {
         if (!held_.contains(row)) continue;
         const FlowId valve = plant.directory.flows[row].spec.id;
-        Instrument instrument = plant.directory.instruments.of(valve);
-        std::erase(plant.directory.instruments.listed, instrument);
-        instrument.watchdog = format_of(loaded_.directory, valve).watchdog();
-        plant.directory.instruments.add(std::move(instrument));
+        set_watchdog(plant.directory.instruments, valve, format_of(loaded_.directory, valve).watchdog());
     }
+    keep_old_watchdogs(plant.directory.instruments, plant.directory.flows);
     known_ = catch_up(known_, trial_.directory());
     std::set<std::string> gateways = gateway_names(known_.directory);
     plant.directory.membership = known_.directory.membership;

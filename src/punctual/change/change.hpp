@@ -58,8 +58,9 @@ public:
 private:
     void add_moves();
     void take_channels(const std::vector<Channel>& first, Mistakes& impossible);
-    /// The rows of valves whose commands would come too seldom for the watchdog in their devices' files.
-    [[nodiscard]] std::vector<std::size_t> slowed_valves() const;
+    /// Finds `slowed_` and `hastened_`. A valve has the longer of two watchdogs whenever either row may be in force.
+    void compare_watchdogs();
+    void keep_old_watchdogs(Instruments& instruments, const std::vector<FlowEntry>& rows) const;
     /// Lets go of those whose devices have the longer watchdog by now.
     void await_files(Outcome& outcome);
     /// Lets go of the rows that what the flows do now does not speak against, and returns them.
@@ -95,6 +96,8 @@ private:
     std::map<FlowId, FlowSpec> left_on_trial_;  ///< As they are in force.
     std::set<std::size_t> held_;                ///< The rows that are put in force as they were before.
     std::vector<std::size_t> slowed_;           ///< While these rows are held, they have their new watchdog.
+    /// These rows keep their old watchdog until their trial is over.
+    std::map<std::size_t, Duration> hastened_;
     std::vector<std::string> needed_gateways_;  ///< They stay, though their rows are gone.
     std::vector<Difference> differences_;
     std::string changed_channels_;

@@ -41,6 +41,25 @@ void keep_old_pair(control::Flow& flow, FlowSpec& wanted, Instruments& instrumen
     flow.set_change_refused(std::move(obstacle));
 }
 
+std::vector<std::uint32_t> hardware_by_address(const Directory& lists) {
+    std::vector<std::uint32_t> hardware;
+    for (const DeviceEntry& device : lists.devices) {
+        hardware.resize(std::max<std::size_t>(hardware.size(), number(device.address) + 1));
+        hardware[number(device.address)] = device.hardware;
+    }
+    return hardware;
+}
+
+/// The flow, or null if the gateway has missed the replacement of its device, and so speaks of the old transmitter.
+template <class Flow>
+Flow* unless_replaced(Flow* flow, const control::GatewayLink& gateway, const control::Roster& roster) {
+    if (flow == nullptr) return nullptr;
+    const Address device = flow->spec().device;
+    const bool is_behind =
+        number(device) < gateway.hardware.size() && gateway.hardware[number(device)] < roster.hardware(device);
+    return is_behind ? nullptr : flow;
+}
+
 }  // namespace
 
 using control::GatewayLink;
@@ -136,14 +155,14 @@ void Controller::Logic::handle(GatewayLink& from, const wire::Evidence& evidence
     if (has_left(directory, from.gateway)) return;
     flows.prefetch(evidence.arrivals);
     for (const Arrival& arrival : evidence.arrivals) {
-        if (control::Flow* found = flows.find(arrival.flow)) {
+        if (control::Flow* found = unless_replaced(flows.find(arrival.flow), from, around.roster)) {
             around.outages.came_by(around.now, found->spec().device, from.gateway);
             found->on_arrival(from.gateway, arrival);
             flows.review(*found);
         }
     }
     for (const Proof& proof : evidence.proofs) {
-        if (control::Flow* found = flows.find(proof.flow)) {
+        if (control::Flow* found = unless_replaced(flows.find(proof.flow), from, around.roster)) {
             // A gateway that is not ready carries no device, though it may overhear one.
             if (from.ready || around.gateway_of(found->spec().device) == nullptr)
                 around.outages.came_by(around.now, found->spec().device, from.gateway);
@@ -155,7 +174,7 @@ void Controller::Logic::handle(GatewayLink& from, const wire::Evidence& evidence
     }
     from.has_heard_devices |= !evidence.proofs.empty() || !evidence.arrivals.empty();
     for (const wire::RouteDown& route : evidence.routes) {
-        if (control::ValveFlow* found = flows.find_valve(route.flow)) {
+        if (control::ValveFlow* found = unless_replaced(flows.find_valve(route.flow), from, around.roster)) {
             found->on_route(from.gateway, route);
             flows.review(*found);
         }
@@ -169,9 +188,15 @@ void Controller::Logic::handle(GatewayLink& /*from*/, const wire::Claims& claims
 
 void Controller::Logic::handle(GatewayLink& from, const wire::ClaimsEcho& echo) { claims_.on_echo(from.gateway, echo); }
 
-void Controller::Logic::handle(GatewayLink& /*from*/, const wire::Fences& heard) {
+void Controller::Logic::handle(GatewayLink& from, const wire::Fences& heard) {
+    for (const auto& [flow, watchdog, age] : heard.watchdogs) {
+        if (control::ValveFlow* found = unless_replaced(flows.find_valve(flow), from, around.roster)) {
+            found->on_watchdog(around.now - age, watchdog);
+            flows.review(*found);
+        }
+    }
     for (const auto& [flow, next_serial] : heard.fences) {
-        if (control::ValveFlow* found = flows.find_valve(flow)) {
+        if (control::ValveFlow* found = unless_replaced(flows.find_valve(flow), from, around.roster)) {
             found->on_fence(next_serial);
             flows.review(*found);
         }
@@ -223,6 +248,7 @@ void Controller::Logic::handle(GatewayLink& /*from*/, const wire::StillSearching
 
 void Controller::Logic::handle(GatewayLink& from, const wire::DirectoryUpdate& update) {
     from.gave_lists = true;
+    from.hardware = hardware_by_address(update.directory);
     from.other_lists.reset();
     if (update.directory == directory) return;
     // The application holds numbers, and would move one valve for another.

@@ -42,6 +42,8 @@ struct GatewayLink {
     /// Its directory, if that has other lists than the controller's and no higher version.
     std::shared_ptr<const Directory> other_lists;
     Instant other_lists_since;
+    /// Of each device, by its address, in the lists that it last gave. It hears only those transmitters.
+    std::vector<std::uint32_t> hardware;
 
     /// The link has worked both ways within the last second.
     [[nodiscard]] bool answering(Instant now) const { return clock.answered().value_or(long_ago) + 1s > now; }

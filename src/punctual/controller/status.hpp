@@ -62,9 +62,10 @@ struct FlowStatus {
     std::optional<Address> parent;
     int budget = 0;  ///< The promised misses that a window of 2,000 messages may hold.
     int budget_left = 0;
-    bool in_charge = false;  ///< This controller may command the valve.
-    bool vacant = false;     ///< No controller has the valve, so opening it would take charge of it.
-    bool reachable = false;  ///< A gateway has a way to the valve, and this controller could use it now.
+    bool in_charge = false;            ///< This controller may command the valve.
+    bool vacant = false;               ///< No controller has the valve, so opening it would take charge of it.
+    bool reachable = false;            ///< A gateway has a way to the valve, and this controller could use it now.
+    std::optional<Duration> watchdog;  ///< What the valve has last reported. Its file may not be the current one.
 
     /// A command that is sent now goes out at once, unless its deadline has passed.
     [[nodiscard]] bool can_command() const { return in_charge && reachable; }

@@ -113,6 +113,8 @@ struct Proof {
     std::optional<Address> weak_hop;
     std::optional<BootReport> boot;  ///< With every report.
     std::optional<Verdict> verdict;  ///< A heartbeat has this much of `path`.
+    /// How long the valve waits for a command before it fails safe. With every report of a valve.
+    std::optional<Duration> watchdog;
 };
 
 /// A hop that warns fails 85% of its tries, so a flow with time for only eight of them loses a quarter. A warning alone

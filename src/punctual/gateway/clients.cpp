@@ -21,6 +21,8 @@ constexpr Duration stopped_after = 2s;
 constexpr Duration controller_silence = 350ms;
 // Claims go to a majority of the gateways, in turn.
 constexpr Duration claim_memory = 2s;
+// A valve reports once a minute. After this it is off, or reports to another gateway, and may have another file.
+constexpr Duration watchdog_memory = 130s;
 
 }  // namespace
 
@@ -108,6 +110,8 @@ std::vector<wire::HeardController> Clients::controllers(Instant now) const {
 }
 
 void Clients::add(Instant now, const Proof& proof) {
+    if (proof.watchdog && proof.sent_after >= watchdogs_[proof.flow].at)
+        watchdogs_[proof.flow] = {proof.sent_after, *proof.watchdog};
     held_.proofs.push_back(proof);
     hold(now);
 }
@@ -151,12 +155,16 @@ void Clients::note_serial(FlowId flow, Serial next_serial) {
     next_serials_[number(flow)] = std::max(next_serials_[number(flow)], next_serial);
 }
 
-wire::Fences Clients::fences(const Directory& lists) const {
+wire::Fences Clients::fences(Instant now, const Directory& lists, bool for_observer) const {
     wire::Fences heard;
     for (const FlowEntry& entry : lists.flows) {
+        if (entry.spec.direction != Direction::down) continue;
         const std::size_t flow = number(entry.spec.id);
-        if (entry.spec.direction == Direction::down && flow < next_serials_.size() && next_serials_[flow] > 0)
+        if (!for_observer && flow < next_serials_.size() && next_serials_[flow] > 0)
             heard.fences.push_back({entry.spec.id, next_serials_[flow]});
+        const auto reported = watchdogs_.find(entry.spec.id);
+        if (reported != watchdogs_.end() && reported->second.at > now - watchdog_memory)
+            heard.watchdogs.push_back({entry.spec.id, reported->second.time, now - reported->second.at});
     }
     return heard;
 }

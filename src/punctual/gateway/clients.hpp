@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -69,7 +70,7 @@ public:
     void add(Instant now, const wire::RouteDown& route);
     void deliver(Instant now, const std::vector<Arrival>& arrivals);
     /// What it has delivered of the valves, for a client that was not there.
-    [[nodiscard]] wire::Fences fences(const Directory& lists) const;
+    [[nodiscard]] wire::Fences fences(Instant now, const Directory& lists, bool for_observer) const;
 
     /// To every client that listens, but the one that it came from.
     void pass_on(Instant now, const wire::Claims& claims, LinkId from) {
@@ -108,6 +109,11 @@ private:
     wire::Evidence converted_;
     std::vector<wire::Evidence> missed_;
     std::vector<Serial> next_serials_;  ///< By flow number.
+    struct ReportedWatchdog {
+        Instant at = Instant::min();
+        Duration time{};
+    };
+    std::map<FlowId, ReportedWatchdog> watchdogs_;
     bool is_parting_ = false;
     Instant expected_until_ = Instant::min();
     Instant deliver_at_ = never;

@@ -95,8 +95,16 @@ struct Fences {
         Serial next_serial = 0;
         static auto fields(auto& self) { return std::tie(self.flow, self.next_serial); }
     };
-    std::vector<Fence> fences;
-    static auto fields(auto& self) { return std::tie(self.fences); }
+    /// From the valve's last report to this gateway.
+    struct Watchdog {
+        FlowId flow{};
+        Duration time{};
+        Duration age{};
+        static auto fields(auto& self) { return std::tie(self.flow, self.time, self.age); }
+    };
+    std::vector<Fence> fences;  ///< None for an observer.
+    std::vector<Watchdog> watchdogs;
+    static auto fields(auto& self) { return std::tie(self.fences, self.watchdogs); }
 };
 
 struct Command {

@@ -253,8 +253,8 @@ struct Fields<SendingLog> {
 template <>
 struct Fields<Proof> {
     static auto of(auto& self) {
-        auto& [flow, next_serial, sent_after, path, short_gap, sending, weak_hop, boot, verdict] = self;
-        return std::tie(flow, next_serial, sent_after, path, short_gap, sending, weak_hop, boot, verdict);
+        auto& [flow, next_serial, sent_after, path, short_gap, sending, weak_hop, boot, verdict, watchdog] = self;
+        return std::tie(flow, next_serial, sent_after, path, short_gap, sending, weak_hop, boot, verdict, watchdog);
     }
 };
 

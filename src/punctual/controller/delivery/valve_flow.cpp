@@ -206,9 +206,21 @@ void ValveFlow::on_proof(const Proof& proof) {
     heard(proof);
     if (const auto verdict = proof.path ? proof.path->verdict : proof.verdict)
         set_unreadable(verdict == commands_unreadable);
+    if (proof.watchdog) on_watchdog(proof.sent_after, *proof.watchdog);
     if (!proof.path) return;
     around().roster.set_via(spec().device, proof.path->via);
     hops_up_ = proof.path->hops;
+}
+
+void ValveFlow::on_replaced() {
+    Flow::on_replaced();
+    watchdog_.forget();
+    routes_ = {};
+}
+
+Cause ValveFlow::first_trouble() {
+    if (!charge_.held()) return Cause::other_controller;
+    return trips_ && around().now < lease().end() - around().config.lateness ? Cause::over_rate : Cause::none;
 }
 
 void ValveFlow::on_checkpoint(const wire::Checkpoint& checkpoint) {
@@ -276,6 +288,7 @@ FlowStatus ValveFlow::status() const {
                 : fmt::format("{} refused commands that did not fit its file: it returns once later ones are on time",
                               device);
     }
+    status.watchdog = watchdog_.reported();
     status.in_charge = charge_.held();
     Lookout lookout(around().now);
     status.vacant = around().last_receipt == never && may_take(lookout);
@@ -305,6 +318,7 @@ std::optional<std::string> ValveFlow::rivals_obstacle(const FlowSpec& wanted) co
 }
 
 void ValveFlow::settle(Lookout& lookout) {
+    trips_ = watchdog_.is_too_short(lookout, spec());
     hand_over_again(lookout);
     // An application may date a command before the one ahead of it.
     for (Sent& sent : sent_) {

@@ -4,6 +4,7 @@
 
 #include "punctual/controller/delivery/charge.hpp"
 #include "punctual/controller/delivery/routes_down.hpp"
+#include "punctual/controller/delivery/watchdog_news.hpp"
 #include "punctual/controller/flow.hpp"
 #include "punctual/controller/promise/miss_window.hpp"
 #include "punctual/controller/standby/accounts.hpp"
@@ -29,6 +30,8 @@ public:
     void on_checkpoint(const wire::Checkpoint& checkpoint) override;
     void on_route(Address gateway, const wire::RouteDown& route) { routes_.on_route(around().now, gateway, route); }
     void on_fence(Serial next_serial) { charge_.on_fence(around().now, next_serial); }
+    void on_watchdog(Instant at, Duration watchdog) { watchdog_.on_report(at, watchdog); }
+    void on_replaced() override;
     void on_claim(const std::string& controller, const wire::Claim& claim);
     /// Call when it leaves the lists. If it returns, what was claimed of it is no longer so.
     void forget_claim() { rival_heard_ = long_ago; }
@@ -55,7 +58,7 @@ private:
     void settle(Lookout& lookout) override;
     bool follow_other(Lookout& lookout) override;
     void on_admitted() override;
-    Cause first_trouble() override { return charge_.held() ? Cause::none : Cause::other_controller; }
+    Cause first_trouble() override;
     [[nodiscard]] int at_risk() const override;
     bool may_overdraw(Lookout& lookout) const override;
     bool may_miss_over(Lookout& lookout, int misses) const override;
@@ -123,6 +126,8 @@ private:
     std::vector<Sent> awaiting_bid_;
     Instant insisting_until_ = long_ago;
     RoutesDown routes_;
+    WatchdogNews watchdog_;
+    bool trips_ = false;                ///< Its watchdog is too short for its row.
     std::uint8_t hops_up_ = UINT8_MAX;  ///< That its receipts take.
     std::deque<Sent> sent_;             ///< From the oldest that has not ended, by serial.
     Serial last_confirmed_ = 0;

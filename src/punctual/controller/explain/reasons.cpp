@@ -115,6 +115,12 @@ std::string reason(const FlowStatus& status, const FlowSpec& spec, const Surroun
             return fmt::format(
                 "{} has no room for all its flows, and this one gave way: slow others there, or add a gateway", path);
         case Cause::over_rate:
+            if (spec.direction == Direction::down) {
+                return fmt::format(
+                    "{0} fails safe between commands, since the watchdog in its file is under {1:g} ms: give it the "
+                    "current {0}.device",
+                    device, to_ms(spec.period + spec.deadline));
+            }
             return fmt::format(
                 "{0} has messages more often than every {1:g} ms: give it the current {0}.device, fix the sender, or "
                 "lower min_period_ms",

@@ -29,6 +29,7 @@ constexpr Duration bare_gap = 625ms;
 static_assert(bare_gap > Occasions::most_gain);
 constexpr Duration shed_silence = 5s;
 constexpr Duration shortest_report_gap = 200ms;
+constexpr std::uint8_t watchdog_repeats = 2;
 
 }  // namespace
 
@@ -93,6 +94,12 @@ void Reporter::set_meaning(Instant now, Meaning meaning) {
     if (std::exchange(meaning_, meaning) != meaning) report_from(now);
 }
 
+void Reporter::set_watchdog(Instant now, Duration watchdog) {
+    if (std::exchange(watchdog_, watchdog).value_or(watchdog) == watchdog) return;
+    repeats_ = watchdog_repeats;
+    hurry(now);
+}
+
 void Reporter::hurry(Instant now) {
     routine_ = false;
     report_at_ = std::min(report_at_, std::max(now, reported_at_ + shortest_report_gap));
@@ -129,10 +136,11 @@ void Reporter::send(Instant now, Serial next_serial, const std::optional<PathRep
     }
     first_reported_at_ = std::min(first_reported_at_, now);
     reported_at_ = now;
-    routine_ = path->verdict != Verdict::over_rate;
+    routine_ = path->verdict != Verdict::over_rate && repeats_ == 0;
+    if (repeats_ > 0) --repeats_;
     report_at_ = now + (routine_ ? draw_report_gap() : first_report_gap);
     const ProofBody::Report report{*path,           next_serial,     word.sending, blocks_.report(),
-                                   word.held.state, word.held.spare, meaning_};
+                                   word.held.state, word.held.spare, meaning_,     watchdog_};
     submit(now, next_serial, {.report = report}, haste(path->verdict));
 }
 

@@ -42,6 +42,8 @@ public:
     void on_verdict(Instant now, Verdict verdict);
     /// Reports state the meaning of the flow's readings, which a gateway needs to open them.
     void set_meaning(Instant now, Meaning meaning);
+    /// A valve's reports state its watchdog, which comes from its own file and may not suit the row in force.
+    void set_watchdog(Instant now, Duration watchdog);
     /// Reports as soon as it may.
     void hurry(Instant now);
     /// Reports with the flow's first message from then on.
@@ -98,6 +100,8 @@ private:
     bool urgent_ = false;
     bool routine_ = false;
     Meaning meaning_ = Meaning::bare_float;
+    std::optional<Duration> watchdog_;
+    std::uint8_t repeats_ = 0;  ///< Reports that are to follow the next one soon, since that may be lost.
     Verdict told_verdict_ = Verdict::fits;
     std::uint8_t count_ = 0;  ///< Tells apart the proofs of one step that are not bare.
     Instant bare_at_ = Instant::min();

@@ -268,6 +268,7 @@ bool Sink::take_proof(Instant now, const FlowSpec& spec, const Message& message,
         proof.path = body->report->path;
         proof.boot = body->report->boot;
         proof.sending = body->report->sending;
+        proof.watchdog = body->report->watchdog;
         if (spec.direction == Direction::up && is_listed(spec.id)) expect_meaning(spec.id, body->report->meaning);
         if (on_held_) on_held_(now, {message.flow, body->report->state, body->report->spare});
     }

@@ -43,6 +43,7 @@ void Valve::change(Instant now, const FlowSpec& flow) {
     }
     verdict_ = Verdict::fits;
     reporter_.change(flow);
+    reporter_.set_watchdog(now, patience());
     reporter_.hurry(now);
 }
 
@@ -62,6 +63,7 @@ Duration Valve::patience() const { return listener_.watchdog_time(flow_); }
 void Valve::arm_watchdog(Instant now) {
     armed_at_ = now;
     watchdog_at_ = now + patience();
+    reporter_.set_watchdog(now, patience());
 }
 
 bool Valve::open_with(const MessageKey& key, Instant now, Message& command, Meaning meaning, GuessRation& guesses) {
@@ -274,6 +276,7 @@ std::optional<PathReport> Valve::way_up(Instant now) {
 }
 
 void Valve::report(Instant now) {
+    if (watchdog_at_ == never) reporter_.set_watchdog(now, patience());
     if (now >= judged_at_ + verdict_life) verdict_ = Verdict::fits;
     const std::optional<PathReport> path = way_up(now);
     if (!path || reporter_.wants_company(now)) return reporter_.send(now, next_serial_, path);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <ranges>
 
 #include "punctual/mesh/frame/bits.hpp"
 #include "punctual/mesh/frame/short_time.hpp"
@@ -17,6 +18,7 @@ static_assert(number(Verdict::over_rate) < gap_code);
 
 // Above a report's verdict.
 constexpr std::size_t state_shift = 3;
+constexpr std::uint64_t of_a_valve = 7;      ///< In the place of a state.
 constexpr std::uint64_t has_meaning = 0x40;  ///< Otherwise it is a bare float.
 constexpr std::uint64_t is_spare = 0x80;
 
@@ -30,6 +32,20 @@ std::uint8_t bound_byte(const std::optional<Duration>& bound) { return bound ? t
 std::optional<Duration> take_bound(ByteReader& reader) {
     const auto code = static_cast<std::uint32_t>(reader.take_uint(1));
     return code == 0 ? std::nullopt : std::optional(ByteTime::decode(code));
+}
+
+// A watchdog is a 16-bit floating-point number of milliseconds.
+constexpr int watchdog_mantissa_bits = 11;
+constexpr std::uint64_t largest_watchdog_code = UINT16_MAX;
+
+Duration watchdog_of(std::uint64_t code) {
+    const std::uint64_t shift = std::max<std::uint64_t>(code >> watchdog_mantissa_bits, 1) - 1;
+    return 1ms * static_cast<std::int64_t>((code - (shift << watchdog_mantissa_bits)) << shift);
+}
+
+std::uint64_t watchdog_code(Duration watchdog) {
+    const auto codes = std::views::iota(std::uint64_t{0}, largest_watchdog_code);
+    return std::ranges::lower_bound(codes, watchdog, {}, watchdog_of) - codes.begin();
 }
 
 /// A byte of width, and then only the bytes that are needed.
@@ -109,8 +125,14 @@ void put_report(Payload& payload, const ProofBody::Report& report) {
     const PathReport& path = report.path;
     const std::uint64_t flags =
         (report.meaning > Meaning::bare_float ? has_meaning : 0) | (report.spare ? is_spare : 0);
-    put_uint(payload, number(path.verdict) | number(report.state) << state_shift | flags, 1);
-    payload.insert(payload.end(), {path.hops, bound_byte(path.bound), bound_byte(path.chebyshev_bound)});
+    const std::uint64_t state = report.watchdog ? of_a_valve : number(report.state);
+    put_uint(payload, number(path.verdict) | state << state_shift | flags, 1);
+    payload.push_back(path.hops);
+    if (report.watchdog) {
+        put_uint(payload, watchdog_code(*report.watchdog), 2);
+    } else {
+        payload.insert(payload.end(), {bound_byte(path.bound), bound_byte(path.chebyshev_bound)});
+    }
     put_uint(payload, number(path.via), 2);
     put_count(payload, report.next_serial);
     put_count(payload, report.boot.count);
@@ -130,11 +152,15 @@ bool take_report(ByteReader& reader, ProofBody::Report& report) {
     PathReport& path = report.path;
     const std::uint64_t standing = reader.take_uint(1);
     path.verdict = static_cast<Verdict>(low_bits(standing, state_shift));
-    report.state = static_cast<FlowState>((standing & ~(has_meaning | is_spare)) >> state_shift);
     report.spare = (standing & is_spare) != 0;
     path.hops = static_cast<std::uint8_t>(reader.take_uint(1));
-    path.bound = take_bound(reader);
-    path.chebyshev_bound = take_bound(reader);
+    if (const std::uint64_t state = (standing & ~(has_meaning | is_spare)) >> state_shift; state == of_a_valve) {
+        report.watchdog = watchdog_of(reader.take_uint(2));
+    } else {
+        report.state = static_cast<FlowState>(state);
+        path.bound = take_bound(reader);
+        path.chebyshev_bound = take_bound(reader);
+    }
     path.via = static_cast<Address>(reader.take_uint(2));
     report.next_serial = take_count(reader);
     report.boot = {.count = take_count(reader), .life = static_cast<std::uint16_t>(reader.take_uint(2))};

@@ -18,6 +18,8 @@ struct ProofBody {
         FlowState state = FlowState::pending;
         bool spare = false;
         Meaning meaning = Meaning::bare_float;  ///< With which a sensor seals its readings.
+        /// A valve's, in the place of its path's bounds and of a grant. Above 4 s it is rounded up, by under 0.05%.
+        std::optional<Duration> watchdog;
     };
     /// Another flow of readings from the same device, for which a heartbeat speaks too.
     struct Sibling {
