@@ -48,7 +48,7 @@ protected:
     }
 };
 
-TEST_F(Splits, KnownIssueAValveLosesCommandsAsOneHealsThoughItKeepsItsController) {
+TEST_F(Splits, AValveThatKeepsItsControllerLosesNoCommandsAsOneHeals) {
     gateways_apart(10);
     constexpr FlowSpec spec{.direction = Direction::down, .period = 250ms, .deadline = 400ms, .q = 0.9};
     const FlowId valve = flow(11, 0, spec);
@@ -71,11 +71,51 @@ TEST_F(Splits, KnownIssueAValveLosesCommandsAsOneHealsThoughItKeepsItsController
         longest = std::max(longest, longest_gap(valve, start(turn) + 9s - spec.period));
     }
     end();
-    expect_known_issue(to_seconds(longest), {.right = testing::Lt(0.9), .at_worst = testing::Lt(4)});
+    EXPECT_LT(to_seconds(longest), 0.9);
 }
 
-// The same gap, with no split.
-TEST_F(Splits, KnownIssueARestartedValveObeysAndThenLosesCommands) {
+// By then each side has given the other's cell up, and only one side's layout can stay.
+TEST_F(Splits, NorAsALongOneHeals) {
+    gateways_apart(10);
+    constexpr FlowSpec spec{.direction = Direction::down, .period = 250ms, .deadline = 400ms, .q = 0.9};
+    const std::array valves{flow(1, 0, spec), flow(11, 0, spec)};
+    constexpr int turns = 4;
+    const auto start = [](int turn) -> Duration { return 20s + turn * 35'037ms; };
+    sim::Simulation& simulation = begin(start(turns));
+    for (int turn = 0; turn < turns; ++turn) {
+        run_until(start(turn));
+        const std::size_t partition = split();
+        run_until(start(turn) + 20s);
+        simulation.network().heal(partition);
+        run_until(start(turn) + 30s);
+        for (const FlowId valve : valves) EXPECT_LT(to_seconds(longest_gap(valve, start(turn) + 19s)), 0.9) << turn;
+    }
+    end();
+}
+
+// `end` checks that the valve obeys no tenure again once it has obeyed a later one.
+TEST_F(Splits, AValveThatHasLostItsFenceObeysTheEarlierControllerOnlyOnceThatHasTakenItAgain) {
+    gateways_apart(2);
+    const FlowId valve = flow(1, 0, command);
+    happens(1ms, 30s, event::Obstruct{{3, 4}, 120});
+    happens(30s, 60s, event::Obstruct{{0, 1, 2}, 120});
+    happens(90s, 50s, event::Obstruct{{3, 4}, 120});
+    happens(89s, 2s, event::PowerOff{{device_of(valve)}});
+    sim::Simulation& simulation = begin(153s);
+    run_until(25s);
+    const std::size_t partition = split();
+    run_until(90s);
+    simulation.station(device_of(valve)).boot_counter().write_fence(valve, 0);
+    run_until(140s);
+    simulation.network().heal(partition);
+    end();
+    EXPECT_GT(arrived(valve, 20s, 30s), 0.9);
+    EXPECT_GT(arrived(valve, 80s, 88s, swarm::Party::standby), 0.9);
+    EXPECT_GT(arrived(valve, 130s, 139s), 0.9);
+}
+
+// A valve that was silent is sent spare commands, and has to tell that they are younger than its start.
+TEST_F(Splits, ARestartedValveThatHasObeyedLosesNoMoreCommands) {
     gateways_apart(10);
     const FlowId valve = flow(11, 0, {.direction = Direction::down, .period = 250ms, .deadline = 400ms, .q = 0.9});
     happens(20s, 3s, event::PowerOff{{device_of(valve)}});
@@ -87,7 +127,7 @@ TEST_F(Splits, KnownIssueARestartedValveObeysAndThenLosesCommands) {
     ASSERT_NE(first, messages(valve).end());
     const Duration gap = longest_gap(valve, first->sent.time_since_epoch());
     end();
-    expect_known_issue(to_seconds(gap), {.right = testing::Lt(0.9), .at_worst = testing::Lt(4)});
+    EXPECT_LT(to_seconds(gap), 0.9);
 }
 
 TEST_F(Splits, KnownIssueEachSidePlansForTheOthersDevices) {

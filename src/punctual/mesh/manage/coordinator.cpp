@@ -183,9 +183,30 @@ void Coordinator::learn(Instant now, const Knowledge& knowledge) {
     for (const NodeLog& other : knowledge.logs) log_.merge(other);
     for (const Holding& holding : knowledge.holdings) view_.holdings[holding.device].merge(holding);
     if (knowledge.plans.layout.version == 0) return;
-    view_.deployment.merge(knowledge.plans);
+    merge(now, knowledge.plans);
     acting_->courier.reconsider(now);
     follow_layout(now);
+}
+
+void Coordinator::merge(Instant now, const PlanUpdate& update) {
+    const Layout& own = view_.deployment.layout();
+    const auto is_given_up = [&](const PlannedGateway& gateway) {
+        const auto has_it = [&](const Region& each) { return std::ranges::count(each.members.gateways, gateway) > 0; };
+        return gateway.address != view_.lists.changing && std::ranges::none_of(update.layout.regions, has_it);
+    };
+    // With later lists, its issuer may know that a gateway is leaving.
+    const bool may_lack_cells = update.layout.supersedes(own) && update.layout.lists_version <= view_.lists.version;
+    Layout mended = update.layout;
+    bool is_mended = false;
+    for (const Region& region : own.regions) {
+        if (may_lack_cells && !region.members.devices.empty() && view_.can_run(region) &&
+            std::ranges::all_of(region.members.gateways, is_given_up))
+            is_mended |= mended.take_back(own, region);
+    }
+    if (!is_mended) return view_.deployment.merge(update);
+    mended.version = std::max(view_.next_version(now), mended.version + 1);
+    view_.deployment.merge({mended, update.parts});
+    for (PlanUpdate& each : view_.deployment.whole()) send_to_all(Knowledge{.plans = std::move(each)});
 }
 
 void Coordinator::follow_layout(Instant now) {
@@ -428,6 +449,19 @@ void Coordinator::follow_tuning(Instant now) {
     acting_->dispatcher.on_lists();
 }
 
+void Coordinator::forget_silent_gateways(Instant now) {
+    const auto is_lost = [&](const auto& entry) { return now >= entry.second.second + longest_silence; };
+    // A split takes several at once, but their last words are up to a gap apart. If the first went alone, its standby
+    // plan would be put in force for the others, which can't hear that until the split heals.
+    for (const auto& lost : ready_at_) {
+        const auto may_follow = [&](const auto& other) {
+            return !is_lost(other) && other.second.second < lost.second.second + 2 * status_gap;
+        };
+        if (is_lost(lost) && std::ranges::any_of(ready_at_, may_follow)) return;
+    }
+    std::erase_if(ready_at_, is_lost);
+}
+
 void Coordinator::tell_status(Instant now) {
     follow_wires(now);
     if (has_long_been_deaf(now)) deaf_at_ = std::min(deaf_at_, now + time_to_hear);
@@ -446,7 +480,7 @@ void Coordinator::tell_status(Instant now) {
         if (!is_with_us(now, peer) || std::exchange(peer.has_our_knowledge, true)) continue;
         for (Knowledge& knowledge : all_knowledge()) send(address, std::move(knowledge));
     }
-    std::erase_if(ready_at_, [&](const auto& entry) { return now >= entry.second.second + longest_silence; });
+    forget_silent_gateways(now);
     std::vector<PlannedGateway> ready;
     for (const auto& [address, said] : ready_at_) ready.push_back(said.first);
     if (!acting_ || std::exchange(view_.ready, ready) == ready) return;

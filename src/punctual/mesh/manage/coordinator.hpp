@@ -168,6 +168,7 @@ private:
     void check_hearing(Instant now, const between_gateways::Report& through_a_peer);
     [[nodiscard]] bool has_long_been_deaf(Instant now) const;
     void follow_wires(Instant now);
+    void forget_silent_gateways(Instant now);
     void on_message(Instant now, Address gateway, between_gateways::Message message);
     void send_bytes(Address gateway, ByteView bytes);
     void pass_on(between_gateways::Relayed relayed);
@@ -176,6 +177,8 @@ private:
     [[nodiscard]] std::vector<between_gateways::Knowledge> all_knowledge() const;
     void learn(Instant now, const between_gateways::Knowledge& knowledge);
     void learn_holding(Instant now, const between_gateways::Report& report, const DeviceReport& contents);
+    /// Merges it, but keeps the cells that are running here and that its issuer has given up for lost.
+    void merge(Instant now, const PlanUpdate& update);
     void follow_layout(Instant now);
     void learn(Instant now, const between_gateways::Report& report);
     void fulfil_order(Address asker, Dispatcher::Ticket ticket, PlanOrder order);

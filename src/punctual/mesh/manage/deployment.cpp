@@ -76,6 +76,22 @@ void Layout::restate(std::int64_t start_cycle) {
     note_start(*this);
 }
 
+bool Layout::take_back(const Layout& other, const Region& region) {
+    const std::vector<Address> members = region.members.nodes();
+    const std::set<Address> nodes(members.begin(), members.end());
+    const auto overlaps = [&](const Region& each) {
+        return std::ranges::any_of(each.members.nodes(), [&](Address node) { return nodes.contains(node); });
+    };
+    if (other.hop_key != hop_key || std::ranges::any_of(regions, overlaps)) return false;
+    std::erase_if(changes, [&](const Change& change) { return std::ranges::any_of(change.regions, overlaps); });
+    regions.push_back(region);
+    for (const Change& change : other.changes) {
+        if (change.kind == Change::Kind::standby && change.replaces == std::vector{region.name})
+            changes.push_back(change);
+    }
+    return true;
+}
+
 void Deployment::set_layout(const Layout& layout) {
     std::set<Edition> editions;
     for (const Region& region : layout.regions) {

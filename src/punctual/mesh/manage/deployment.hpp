@@ -89,6 +89,9 @@ struct Layout {
     void apply(std::size_t place, std::int64_t start_cycle);
     /// Gives each region a new notice of the plan that it has.
     void restate(std::int64_t start_cycle);
+    /// Takes a region of `other` back, with its standby plans. Returns false if any of its nodes has a region here, or
+    /// the hop key has changed.
+    bool take_back(const Layout& other, const Region& region);
 };
 
 /// What one node is to hold of one edition.
