@@ -132,7 +132,7 @@ TEST_F(PrimarysRecord, IsAgedByCommandsThatAreTurnedDown) {
     EXPECT_EQ(left(restarted, valve), 20);
 }
 
-TEST_F(Budgets, KnownIssueARestartedStandbyForgetsMissesThatAreStillInItsOwnRecord) {
+TEST_F(Budgets, ARestartedStandbyKeepsMissesThatAreStillInItsOwnRecord) {
     const ControllerConfig as_standby{.role = ControllerRole::standby};
     Seat& standby = add({valve}, as_standby);
     admit(standby, valve);
@@ -145,12 +145,15 @@ TEST_F(Budgets, KnownIssueARestartedStandbyForgetsMissesThatAreStillInItsOwnReco
     Seat& primary = add({valve});
     admit(primary, valve);
     commands(primary, 2100);
+    EXPECT_EQ(left(primary, valve), 20);
     primary.controller.close(valve);
     run_for(3s);
     primary.running = false;
     Seat& restarted = add({valve}, as_standby);
     admit(restarted, valve);
-    expect_known_issue(left(restarted, valve), {.right = testing::Le(20 - 3), .at_worst = 20});
+    EXPECT_EQ(left(restarted, valve), 20 - 3);
+    commands(restarted, 2000);
+    EXPECT_EQ(left(restarted, valve), 20);
 }
 
 TEST_F(Budgets, AValvesCheckpointsWithOneSerialAreOrdered) {
@@ -550,7 +553,7 @@ TEST_F(Budgets, WithOneGatewayOfFourOffTheRestartOfAnotherMarksNoValve) {
     EXPECT_TRUE(seat.marks(valve).empty());
 }
 
-TEST_F(Budgets, KnownIssueWithOneGatewayOfThreeOffTheRestartOfAnotherMarksAValve) {
+TEST_F(Budgets, WithOneGatewayOfThreeOffTheRestartOfAnotherMarksNoValve) {
     receipt_delay = [] { return 230ms; };
     Seat& seat = add({valve});
     gateways[1].running = false;
@@ -562,7 +565,7 @@ TEST_F(Budgets, KnownIssueWithOneGatewayOfThreeOffTheRestartOfAnotherMarksAValve
     commands(seat, 1);
     seat.controller.on_link_up(now, LinkId{2}, {.gateway = Address{2}});
     commands(seat, 10);
-    expect_known_issue(seat.marks(valve), {.right = testing::IsEmpty(), .at_worst = testing::SizeIs(1)});
+    EXPECT_TRUE(seat.marks(valve).empty());
 }
 
 TEST_F(Budgets, AnAlarmThatBeginsAsItsControllerIsCutOffStaysWithinTheCharge) {

@@ -351,8 +351,7 @@ void ValveFlow::settle(Lookout& lookout) {
 }
 
 void ValveFlow::age_window(std::int64_t others, std::int64_t own) {
-    if (!is_primary()) return window_.add(others, 0);
-    // A miss leaves once it is out of both the valve's window and the primary's own.
+    // A miss leaves once it is out of both the valve's window and this controller's own.
     const int before = window_.misses();
     window_.add(others_ahead_ > 0 ? std::min(others + others_ahead_, own) : std::min(others, own - others_ahead_), 0);
     others_ahead_ += others - own;
@@ -573,13 +572,17 @@ Unsaved ValveFlow::unsaved() const {
     const auto on_the_wire = static_cast<int>((around().gateways.long_wire() + around().disk_wait) / pace().declared());
     const int in_flight = std::max(at_risk(), usually_in_flight + on_the_wire);
     const auto while_cut_off = static_cast<int>(time_to_save / pace().declared() + 1);
-    return {in_flight + std::max(least_while_cut_off, while_cut_off), in_flight};
+    const int if_cut_off = in_flight + std::max(least_while_cut_off, while_cut_off);
+    // If one more link's break would look like this controller's stop, a stop has to allow for as much.
+    const std::size_t voters = around().gateways.quorum().voters().size();
+    const bool has_no_spare_link = voters > 2 && around().gateways.all().size() <= read_quorum_of(voters);
+    return {if_cut_off, has_no_spare_link ? if_cut_off : in_flight};
 }
 
 std::optional<Serial> ValveFlow::complete(SavedBudget& saving) {
     saving.own.miss_ages = window_.ages();
     saving.own.later = static_cast<std::uint16_t>(std::clamp<std::int64_t>(others_ahead_, 0, window_messages));
-    saving.own.counted_to = is_primary() ? 1 : 0;
+    saving.own.counted_to = none_offered(around().config.role);
     accounts_.pass_on(saving);
     aged_since_saving_ = saving.own.later;
     return reached_;

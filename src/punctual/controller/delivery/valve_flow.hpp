@@ -139,9 +139,9 @@ private:
     Instant last_confirmed_issued_ = long_ago;
     std::optional<Serial> reached_;  ///< This controller's next serial, when it was last in charge.
     MissWindow window_;              ///< This controller's own misses.
-    Accounts accounts_{Direction::down, is_primary()};
+    Accounts accounts_{Direction::down, around().config.role};
     std::int64_t aged_since_saving_ = 0;  ///< By the commands of other controllers.
-    /// By how many those are ahead of a primary's own, since it last counted one. See `Accounts`.
+    /// By how many those are ahead of this one's own, since it last counted one. See `Accounts`.
     std::int64_t others_ahead_ = 0;
     /// The checkpoint of the last other controller to have been in charge, until this one is.
     std::optional<std::pair<wire::Checkpoint, SavedBudget>> predecessor_;

@@ -9,6 +9,12 @@ namespace {
 constexpr std::ptrdiff_t most_empty = 8;
 constexpr std::int64_t oldest_age = window_messages - 2;
 
+std::optional<ControllerRole> role_of(const Account& valves) {
+    if (valves.counted_to == 0) return std::nullopt;
+    return valves.counted_to < none_offered(ControllerRole::standby) ? ControllerRole::primary
+                                                                     : ControllerRole::standby;
+}
+
 std::uint16_t aged(std::int64_t age, std::int64_t by) {
     return static_cast<std::uint16_t>(std::min(age + by, window_messages));
 }
@@ -19,9 +25,9 @@ void add_later(Account& account, std::int64_t messages, std::int64_t after_end) 
     if (account.gone_for) account.gone_for = aged(*account.gone_for, after_end);
 }
 
-/// A primary has offered so many more commands.
-void add_offered(Account& account, std::int64_t commands) {
-    if (account.counted_to > 0) account.counted_to += static_cast<Serial>(commands);
+/// A controller in this role has offered so many more commands.
+void add_offered(Account& account, std::optional<ControllerRole> role, std::int64_t commands) {
+    if (role && role == role_of(account)) account.counted_to += static_cast<Serial>(commands);
 }
 
 int counted_in(const Account& account, std::int64_t most_later = window_messages) {
@@ -47,13 +53,13 @@ std::vector<std::uint16_t> ages_in(const Account& account) {
 }  // namespace
 
 bool Accounts::is_empty(const Account& account) const {
-    const std::int64_t later = most_later(account, true);
+    const std::int64_t later = most_later(account, role_of(account));
     return further_in(account, later) == 0 && counted_in(account, later) == 0;
 }
 
-std::int64_t Accounts::most_later(const Account& account, bool to_a_primary) const {
-    if (!to_a_primary || direction_ == Direction::up || account.counted_to == 0) return window_messages;
-    return static_cast<std::int64_t>(std::min<Serial>(account.counted_to - 1, window_messages));
+std::int64_t Accounts::most_later(const Account& account, std::optional<ControllerRole> role) const {
+    if (direction_ == Direction::up || !role || role != role_of(account)) return window_messages;
+    return static_cast<std::int64_t>(std::min<Serial>(account.counted_to - none_offered(*role), window_messages));
 }
 
 bool Accounts::merge(const SavedBudget& saved, std::uint64_t instance) {
@@ -117,7 +123,7 @@ void Accounts::age() {
 }
 
 void Accounts::on_offered() {
-    for (Account& account : accounts_) add_offered(account, of_primary_ ? 1 : 0);
+    for (Account& account : accounts_) add_offered(account, role_, 1);
 }
 
 void Accounts::age_by_writer(const SavedBudget& saved, std::int64_t commands) {
@@ -129,7 +135,7 @@ void Accounts::age_by_writer(const SavedBudget& saved, std::int64_t commands) {
         // They followed an account's further misses only if their sender had found its writer gone.
         const Account copy = copy_in(saved, account.writer);
         add_later(account, commands, copy.gone_for && copy.stamp == account.stamp ? commands : 0);
-        if (saved.own.counted_to > 0) add_offered(account, commands);
+        add_offered(account, role_of(saved.own), commands);
     }
 }
 
@@ -164,19 +170,19 @@ void Accounts::forget_serials() {
 
 int Accounts::misses() const {
     int misses = 0;
-    for (const Account& account : accounts_) misses += counted_in(account, most_later(account, of_primary_));
+    for (const Account& account : accounts_) misses += counted_in(account, most_later(account, role_));
     return misses + assumed();
 }
 
 int Accounts::assumed() const {
     int misses = 0;
-    for (const Account& account : accounts_) misses += further_in(account, most_later(account, of_primary_));
+    for (const Account& account : accounts_) misses += further_in(account, most_later(account, role_));
     return misses;
 }
 
 void Accounts::pass_on(SavedBudget& saving) {
     for (Account& account : accounts_) {
-        if (counted_in(account, most_later(account, true)) == 0) account.miss_ages.clear();
+        if (counted_in(account, most_later(account, role_of(account))) == 0) account.miss_ages.clear();
     }
     saving.others = accounts_;
     while (accounts_.size() > 1 && encoded(saving).size() > wire::max_checkpoint_bytes) {

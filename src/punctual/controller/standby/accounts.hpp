@@ -2,11 +2,15 @@
 
 #include <functional>
 
+#include "punctual/controller/controller.hpp"
 #include "punctual/controller/promise/miss_window.hpp"
 #include "punctual/controller/standby/others.hpp"
 #include "punctual/controller/standby/saved_budget.hpp"
 
 namespace punctual::control {
+
+/// The `counted_to` of a valve's account, as a controller in this role writes it.
+constexpr Serial none_offered(ControllerRole role) { return role == ControllerRole::primary ? 1 : Serial{1} << 40; }
 
 /// What other controllers have spent of one flow's budget. Each writes only its own account and passes the rest on, so
 /// whenever two can hear each other, each gets the other's last word, and no miss counts twice or is lost.
@@ -14,11 +18,12 @@ namespace punctual::control {
 /// A valve's controllers send different commands, so their misses add up. Of a sensor, only the further misses are
 /// here: see `Succession`.
 ///
-/// A primary's own record lacks its standby's commands, and must keep the window too. So to a primary, an earlier
-/// primary's misses are no older than the commands that primaries have offered since.
+/// A primary's own record lacks its standby's commands, and the reverse, and each must keep the window too. So the
+/// misses of an earlier controller in the same role are no older than the commands that this role has offered since.
 class Accounts {
 public:
-    explicit Accounts(Direction direction, bool of_primary = false) : direction_(direction), of_primary_(of_primary) {}
+    explicit Accounts(Direction direction, std::optional<ControllerRole> role = {})
+        : direction_(direction), role_(role) {}
 
     /// Takes all of a checkpoint's accounts but this controller's. Returns true if any was news.
     bool merge(const SavedBudget& saved, std::uint64_t instance);
@@ -47,12 +52,12 @@ public:
 private:
     bool merge(const Account& account);
     [[nodiscard]] bool is_empty(const Account& account) const;
-    /// No more than so many messages count as having followed the account.
-    [[nodiscard]] std::int64_t most_later(const Account& account, bool to_a_primary) const;
+    /// No more than so many messages count as having followed the account, to a controller in this role.
+    [[nodiscard]] std::int64_t most_later(const Account& account, std::optional<ControllerRole> role) const;
     void fold_oldest();
 
     Direction direction_;
-    bool of_primary_;
+    std::optional<ControllerRole> role_;
     std::vector<Account> accounts_;  ///< In the order of their last news.
     std::uint64_t settled_by_ = 0;   ///< The version of `Others`.
 };

@@ -20,8 +20,8 @@ struct Account {
     /// The messages that have followed: a valve's successors' commands, or a sensor's readings. Its ages leave these
     /// out.
     std::uint16_t later = 0;
-    /// For a sensor, the serial up to which `later` is counted. For a valve, 0 unless its writer was a primary, and
-    /// then one more than the commands that primaries have offered since.
+    /// For a sensor, the serial up to which `later` is counted. For a valve, `none_offered` of its writer's role plus
+    /// the commands that this role has offered since, or 0 if the role is not known.
     Serial counted_to = 0;
     /// The messages since its writer was found gone. Until then it may be promising, so the further misses don't age.
     std::optional<std::uint16_t> gone_for;
