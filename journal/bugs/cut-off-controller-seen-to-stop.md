@@ -6,6 +6,6 @@
 - **Fix.** A gateway lists a controller only if its last word was a batch of checkpoints. One that holds a checkpoint back says so on every link, and that word comes before the close.
 - **Not taken.** To ask for a fresh round trip at the close fails if only the way to the gateways is held up, since the late beats echo fresh pulses. To hold a controller without a majority to the smaller escrow would mark flows at every hiccup.
 - **The same rule marked valves** at a planned restart, with one gateway of four off: two closed links were witnesses enough, so the controller kept to the smaller escrow. A stop now takes a majority of witnesses, which a controller that promises always has.
-  With one of three off, the restart of another still leaves only the smaller escrow.
-- **Cost.** One new message. A controller that dies just after a loss of its majority is charged its whole escrow.
-- **Test.** `Budgets.AControllerThatIsHeardButCannotSaveIsNotSeenToStop`, `Stops.AreToldOnlyOfAControllerThatWasTalkingAndSavingToTheEndAndHasNotComeBack`, `Budgets.WithOneGatewayOfFourOffTheRestartOfAnotherMarksNoValve`. `Budgets.KnownIssueWithOneGatewayOfThreeOff*` shows what is left.
+  With one of three off, the restart of another still left only the smaller escrow. A controller with no link to spare now saves the larger figure for both ends.
+- **Cost.** One new message. A controller that dies just after a loss of its majority is charged its whole escrow. So are the valves of one that dies with no link to spare.
+- **Test.** `Budgets.AControllerThatIsHeardButCannotSaveIsNotSeenToStop`, `Stops.AreToldOnlyOfAControllerThatWasTalkingAndSavingToTheEndAndHasNotComeBack`, `Budgets.WithOneGatewayOf*`.

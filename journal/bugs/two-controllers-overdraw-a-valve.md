@@ -45,11 +45,11 @@ Seed 900538 now breaks `window`: 21 misses in 1,998 of the primary's commands, w
 
 A second window that only a controller's own commands age did not mend it. The primary restarts between its first miss and its last, so the early ones reach it as another's account. It was not kept.
 
-**Fix.** A primary's account also counts the commands that primaries have offered since, sent or turned down. To a primary, a miss leaves only when both counts have passed 2,000. A standby goes by the valve's count, as before.
+**Fix.** A primary's account also counts the commands that primaries have offered since, sent or turned down. To a primary, a miss leaves only when both counts have passed 2,000. At first a standby went by the valve's count, and so could overdraw its own record. It now has the same rule, with the commands that standbys have offered.
 The count is in a field that valves did not use, so checkpoints keep their format, and a standby of 0.3.0 still reads them.
 
-**Cost.** A primary that was off for a week is held to misses that the valve's window has lost, until it has offered 2,000 commands.
+**Cost.** A controller that was off for a week is held to misses that the valve's window has lost, until it has offered 2,000 commands.
 
-**Not covered.** The record of a standby across its own restarts, or of one of several programs that all run as `primary`. The valve's own window holds for them.
+**Not covered.** The record of one of several programs that all run in the same role. The valve's own window holds for them.
 
-**Tests.** `PrimarysRecord.*`. `Budgets.KnownIssueARestartedStandby*` shows the standby's case.
+**Tests.** `PrimarysRecord.*` and `Budgets.ARestartedStandbyKeepsMisses*`.
