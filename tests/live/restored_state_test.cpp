@@ -8,8 +8,8 @@
 #include "punctual/host/setup_file.hpp"
 #include "punctual/live/gateway/setup_watch.hpp"
 #include "punctual/live/provisioning/boot_counts.hpp"
-#include "punctual/live/provisioning/folder_mark.hpp"
 #include "punctual/live/provisioning/gateway_setup.hpp"
+#include "punctual/live/provisioning/held_back.hpp"
 #include "punctual/live/provisioning/key_files.hpp"
 #include "punctual/live/provisioning/plant_numbers.hpp"
 #include "punctual/live/provisioning/provision.hpp"
@@ -93,66 +93,72 @@ TEST_F(RestoredState, AtAnotherPathCatchesUpToo) {
     EXPECT_TRUE(revoked_clients({backup}).contains("dcs"));
 }
 
-/// Changes have been tried on a copy of the state folder.
-class AfterARehearsal : public RestoredState {
+class CopiedState : public RestoredState {
 protected:
-    void SetUp() override {
-        if (identity_of(state.root).born_s == 0) GTEST_SKIP() << "this file system keeps no times of birth";
+    void copy_to(const std::string& name) {
+        fs::copy(state.root, scratch.path() / name, fs::copy_options::recursive);
+        state.root = scratch.path() / name;
+    }
+    void change_a_copy(bool is_drill) {
         const StateFolder original = state;
         copy_to("copy");
+        if (is_drill) net::write_private_file(state.root / "drill", "");
         add_valve("PV-202");
         revoke_client(state, "dcs");
         keep_revoked_copy(state);
         record_keys(state, PlantKeys{}.with_new_hop_key());
+        note_ungranted(state, {.channels = true});
+        expect_changed(true);
         state = original;
-        await_a_later_birth();
     }
-
-    /// A file system's clock is coarse.
-    void await_a_later_birth() const {
-        const auto birth = [probe = scratch.path() / "probe"] {
-            fs::remove(probe);
-            fs::create_directory(probe);
-            return identity_of(probe).born_ns;
-        };
-        for (const std::uint64_t first = birth(); birth() == first;) std::this_thread::yield();
-    }
-    void copy_to(const std::string& name) {
-        await_a_later_birth();
-        fs::copy(state.root, scratch.path() / name, fs::copy_options::recursive);
-        state.root = scratch.path() / name;
-    }
-    void expect_unchanged() const {
+    void expect_changed(bool changed) const {
         recall_renewals(state);
-        EXPECT_EQ(StateKeys(state).renewed.version, 0);
+        EXPECT_EQ(StateKeys(state).renewed.version > 0, changed);
+        EXPECT_EQ(revoked_clients(state).contains("dcs"), changed);
+        EXPECT_EQ(known_numbering(state).directory.version, changed ? 2 : 1);
+        EXPECT_EQ(read_ungranted(state).channels, changed);
     }
 };
 
-TEST_F(AfterARehearsal, TheOriginalTakesNoKeysFromItEvenIfItIsThenRestoredOrMoved) {
-    expect_unchanged();
+using AfterARehearsal = CopiedState;
+
+TEST_F(AfterARehearsal, TheOriginalTakesNothingFromItEvenIfItIsThenRestoredOrMoved) {
+    change_a_copy(true);
+    expect_changed(false);
     restore();
-    expect_unchanged();
+    expect_changed(false);
     copy_to("new disk");
-    expect_unchanged();
+    expect_changed(false);
 }
 
-// The copy may have been the real plant, on a disk that has since been lost.
-TEST_F(AfterARehearsal, ItsRevocationsAndNumbersCountInTheOriginal) {
-    expect_unchanged();
-    EXPECT_TRUE(revoked_clients(state).contains("dcs"));
-    EXPECT_EQ(known_numbering(state).directory.version, 2);
-}
-
-TEST_F(AfterARehearsal, KnownIssueThatWasTheRealPlantTheOriginalHasRetiredKeys) {
-    recall_renewals(state);
-    expect_known_issue(StateKeys(state).renewed.version == 0, {.right = false, .at_worst = true});
-}
-
-// It looks like a plant that has moved, and whose backup is put in the old place.
-TEST_F(AfterARehearsal, KnownIssueABackupTakesItsKeysIfTheOriginalHasNotBeenUsedSince) {
+TEST_F(AfterARehearsal, ABackupTakesNothingFromItThoughTheOriginalHasNotBeenUsedSince) {
+    change_a_copy(true);
     restore();
-    recall_renewals(state);
-    expect_known_issue(StateKeys(state).renewed.version > 0, {.right = false, .at_worst = true});
+    expect_changed(false);
+}
+
+TEST_F(CopiedState, ThatWasTheRealPlantPassesItsChangesToTheOriginal) {
+    expect_changed(false);
+    change_a_copy(false);
+    expect_changed(true);
+}
+
+TEST_F(RestoredState, KnowsWhatApplyHasRefusedSinceUntilTheOperatorDeletesThat) {
+    note_ungranted(state, {.channels = true});
+    note_open_trial(state, {});
+    restore();
+    EXPECT_TRUE(has_open_trial(state));
+    EXPECT_TRUE(read_ungranted(state).channels);
+    fs::remove(state.root / Ungranted::file);
+    EXPECT_FALSE(read_ungranted(state).channels);
+}
+
+TEST_F(RestoredState, FromDuringATrialKnowsThatItHasEnded) {
+    note_open_trial(state, {});
+    fs::copy(state.root, backup, fs::copy_options::recursive | fs::copy_options::skip_existing);
+    close_trial(state);
+    restore();
+    EXPECT_FALSE(has_open_trial(state));
 }
 
 TEST_F(RestoredState, CatchesUpWithItsGatewaysFolder) {

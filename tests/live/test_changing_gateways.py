@@ -9,7 +9,6 @@ import tomllib
 from datetime import UTC, datetime
 from pathlib import Path
 
-from known_issue import equal_to, expect_known_issue
 from live_plant import DEVICES, GATEWAYS, ServingTest, children_of, eventually
 
 
@@ -98,13 +97,14 @@ class ChangingGateways(ServingTest):
             self.assertGreater(datetime.fromisoformat(mark["time"]), killed_at, mark)
             self.assertNotEqual(mark["cause"], "no_replica")
 
-    def test_known_issue_a_new_ones_corrected_address_is_taken(self) -> None:
+    def test_a_new_ones_corrected_address_is_taken(self) -> None:
         self.provision()
         self.start("air", self.plant, "--folder", self.state / "air")
         self.start("devices", self.state / "devices")
         for name in GATEWAYS:
             self.start_gateway(name)
         eventually(self.readings)
+        self.start_controller()
         (self.plant / "devices.csv").write_text(DEVICES + "GW-4,gateway,10,10\n")
         wrong, corrected = (f"127.0.0.1:{self.free_port()}" for _ in range(2))
         addresses = self.scratch / "new.toml"
@@ -117,4 +117,8 @@ class ChangingGateways(ServingTest):
             self.assertIn("It still waits for", apply.stdout.read())
             self.assertEqual(apply.wait(), 1)
         kept = tomllib.loads((self.state / "gateways/GW-4/addresses.toml").read_text())["gateways"]["GW-4"]
-        expect_known_issue(kept, right=equal_to(corrected), at_worst=equal_to(wrong))
+        self.assertEqual(kept, corrected)
+        self.start_gateway("GW-4")
+        self.assertIn("GW-4 is a full member", self.punctual("apply", self.plant))
+        addresses.write_text(f'[gateways]\nGW-4 = "{wrong}"')
+        self.assertIn("GW-4 keeps its address", self.punctual("apply", self.plant, "--addresses", addresses))

@@ -16,6 +16,7 @@ class CopiedState(SpreadTest):
         self.finish(self.run_plant(), interrupt=True)
         own = self.device_file()
         copy = shutil.copytree(self.state, self.scratch / "copy", ignore=shutil.ignore_patterns("*.sock"))
+        (copy / "drill").touch()
         rehearsal = self.start("run", self.plant, "--state", copy)
         eventually(lambda: self.readings("--state", copy))
         self.punctual("renew", "plant-key", "--state", copy)

@@ -59,6 +59,12 @@ class SlowerValve(ServingTest):
             self.assertEqual(len(outcome["kept"]), 1)
 
     def test_one_whose_trial_of_a_faster_period_is_undone_runs_on(self) -> None:
+        self.undo_a_trial(signal.SIGINT)
+
+    def test_one_whose_trial_of_a_faster_period_is_killed_runs_on(self) -> None:
+        self.undo_a_trial(signal.SIGKILL)
+
+    def undo_a_trial(self, by: signal.Signals) -> None:
         (self.plant / "flows.csv").write_text(FAILING_SAFE.replace("down,250", "down,4000"))
         self.attempt("apply", self.plant)
         self.punctual("apply", self.plant, "--files-copied")
@@ -69,9 +75,10 @@ class SlowerValve(ServingTest):
         file = self.state / "devices/PV-1.device"
         eventually(lambda: file.read_bytes() != (elsewhere / file.name).read_bytes())
         shutil.copy(file, elsewhere)
-        trial.send_signal(signal.SIGINT)
-        self.assertIn("stays as it was", trial.communicate()[0])
+        trial.send_signal(by)
+        self.assertEqual("stays as it was" in trial.communicate()[0], by == signal.SIGINT)
         self.punctual("watch", "PV-1.OUT", "--for", "12")
+        self.assertIn("period_ms 4000 -> 250", self.punctual("apply", self.plant, "--dry-run"))
         self.assertEqual(self.trips(), self.trips_at_the_start)
 
     def test_one_that_passes_its_trial_of_a_faster_period_gets_the_shorter_watchdog(self) -> None:
@@ -79,7 +86,7 @@ class SlowerValve(ServingTest):
         (self.plant / "flows.csv").write_text(FAILING_SAFE.replace("down,250", "down,2000"))
         self.punctual("apply", self.plant)
         (self.plant / "flows.csv").write_text(FAILING_SAFE)
-        self.punctual("apply", self.plant, "--watch", "4")
+        self.punctual("apply", self.plant, "--watch", "6")
         self.assert_slowed_without_a_trip()
 
     def test_one_that_is_left_with_its_old_file_is_marked(self) -> None:

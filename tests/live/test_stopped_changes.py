@@ -43,7 +43,7 @@ class StoppedChanges(SpreadTest):
         self.run_plant()
         self.assertNotEqual(self.device_file(), in_use)
 
-    def test_known_issue_a_backup_leaves_out_a_deadline_that_was_refused_since(self) -> None:
+    def test_a_backup_leaves_out_a_deadline_that_was_refused_since(self) -> None:
         self.finish(self.run_plant(), interrupt=True)
         self.back_up()
         run = self.run_plant()
@@ -53,8 +53,7 @@ class StoppedChanges(SpreadTest):
         self.finish(run, interrupt=True)
         self.restore()
         self.run_plant()
-        is_held_back = "500 -> 2" in self.punctual("apply", self.plant, "--dry-run")
-        expect_known_issue(is_held_back, right=equal_to(True), at_worst=equal_to(False))
+        self.assertIn("500 -> 2", self.punctual("apply", self.plant, "--dry-run"))
 
     def test_known_issue_a_setting_still_needs_a_restart_after_provision(self) -> None:
         self.spread()

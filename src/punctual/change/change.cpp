@@ -168,7 +168,31 @@ Change::Change(net::Loop& loop, live::StateFolder state, net::Credential command
     add_moves();
     std::set<std::string> added = gateway_names(wanted_);
     for (const std::string& name : gateway_names(known_.directory)) added.erase(name);
+    find_corrected_address();
+    if (!readdressed_.empty()) added.insert(readdressed_);
     new_addresses_.emplace(state_, added, options_.addresses);
+}
+
+void Change::find_corrected_address() {
+    client::Addresses in_use = client::read_addresses(state_.root / client::addresses_file);
+    live::follow_lists(in_use, running_, state_);
+    const Membership& membership = running_.membership;
+    for (const auto& [gateway, given] : options_.addresses.gateways) {
+        if (membership.change == GatewayChange{gateway, GatewayChange::Stage::catching_up}) {
+            if (std::ranges::count(membership.endpoints, GatewayEndpoint{gateway, to_string(given)}) == 0)
+                readdressed_ = gateway;
+        } else if (in_use.gateways.contains(gateway) && in_use.gateways.at(gateway) != given) {
+            options_.say(fmt::format("{} keeps its address, {}: `punctual provision --addresses` changes that", gateway,
+                                     to_string(in_use.gateways.at(gateway))));
+        }
+    }
+}
+
+std::optional<GatewayStep> Change::first_step() const {
+    // The same stage once more, since clients look for new addresses at each step.
+    if (!readdressed_.empty() && known_.directory.membership.change == running_.membership.change)
+        return GatewayStep{readdressed_, GatewayChange::Stage::catching_up};
+    return recall(known_.directory, gateway_names(wanted_), administrator_.reports());
 }
 
 void Change::take_channels(const std::vector<Channel>& first, Mistakes& impossible) {
@@ -233,7 +257,7 @@ Outcome Change::apply(Duration watch) {
     note_ungranted();
     // A stolen device's removal must not wait for another row's trial.
     Outcome outcome;
-    put_in_force(outcome, recall(known_.directory, gateway_names(wanted_), administrator_.reports()));
+    put_in_force(outcome, first_step());
     resumed.empty() ? close_trial() : open_trial(resumed);
     outcome.limits_replaced = live::write_load_limits(state_, loaded_);
     await_channels(outcome);
@@ -392,7 +416,8 @@ void Change::open_trial(const std::vector<std::size_t>& rows) const {
                    {.ranges = wanted_.ranges, .instruments = wanted_.instruments}};
     for (const std::size_t row : rows) open.tried.flows.push_back(wanted_.flows[row]);
     for (const FlowId flow : ids_of(rows)) open.before.flows.push_back(before_.at(flow));
-    net::write_private_file(state_.root / OpenTrial::file, host::setup_text(open));
+    keep_old_watchdogs(open.tried.instruments, wanted_.flows);
+    live::note_open_trial(state_, open);
 }
 
 void Change::close_trial() {
@@ -501,10 +526,6 @@ void Change::change_gateways(Duration watch, Outcome& outcome) {
                 continue;
             }
             put_in_force(outcome, *step);
-            if (step->stage == GatewayChange::Stage::catching_up) {
-                options_.say(fmt::format("Unless `punctual run` does so, start it from a copy of {}",
-                                         state_.gateway(step->gateway).string()));
-            }
             stepped_at = net::machine_now();
             said.clear();
         } else if (const auto* stranded = std::get_if<Stranded>(&next)) {
@@ -568,13 +589,17 @@ void Change::put_in_force(Outcome& outcome, const std::optional<GatewayStep>& st
     });
     if (gateways_first) roll_out(administrator_, next.directory);
     Directory written;
-    trial_.keep_watching_during([&] { written = write_folders(state_, std::move(plant)); });
+    trial_.keep_watching_during([&] { written = write_folders(state_, std::move(plant), readdressed_); });
     outcome.rollout = roll_out(administrator_, written);
     fs::remove(state_.root / rollout_file);
     known_ = next;
     in_force_ = next.directory;
     trial_.await_version(outcome.rollout->version);
     if (step) options_.say(in_words(*step));
+    if (step && step->stage == GatewayChange::Stage::catching_up) {
+        options_.say(fmt::format("Unless `punctual run` does so, start it from a copy of {}",
+                                 state_.gateway(step->gateway).string()));
+    }
 }
 
 std::vector<FlowId> Change::ids_of(const std::vector<std::size_t>& rows) const {

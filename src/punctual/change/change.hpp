@@ -57,6 +57,8 @@ public:
 
 private:
     void add_moves();
+    void find_corrected_address();
+    [[nodiscard]] std::optional<GatewayStep> first_step() const;
     void take_channels(const std::vector<Channel>& first, Mistakes& impossible);
     /// Finds `slowed_` and `hastened_`. A valve has the longer of two watchdogs whenever either row may be in force.
     void compare_watchdogs();
@@ -101,6 +103,7 @@ private:
     std::vector<std::string> needed_gateways_;  ///< They stay, though their rows are gone.
     std::vector<Difference> differences_;
     std::string changed_channels_;
+    std::string readdressed_;  ///< A newcomer without a vote, which is given another address than it has on the lists.
     std::optional<NewAddresses> new_addresses_;
     bool files_outdated_ = false;  ///< The parts' folders need writing even if the gateways' lists stay.
 };

@@ -225,7 +225,10 @@ Membership after(const GatewayStep& step, const Directory& in_force, const std::
     Membership next{in_force.membership.steps + (step.by_majority ? 2 : 1), std::nullopt,
                     in_force.membership.endpoints};
     if (step.stage) next.change = {step.gateway, *step.stage};
-    if (!gateway_names(in_force).contains(step.gateway)) next.endpoints.push_back({step.gateway, endpoint});
+    if (step.stage == catching_up) {
+        std::erase_if(next.endpoints, [&](const GatewayEndpoint& each) { return each.gateway == step.gateway; });
+        next.endpoints.push_back({step.gateway, endpoint});
+    }
     return next;
 }
 

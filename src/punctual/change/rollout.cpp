@@ -8,8 +8,11 @@
 
 namespace punctual::change {
 
-Directory write_folders(const live::StateFolder& state, Plant loaded) {
+Directory write_folders(const live::StateFolder& state, Plant loaded, const std::string& readdressed) {
     client::Addresses addresses = client::read_addresses(state.root / client::addresses_file);
+    for (const auto& [gateway, text] : loaded.directory.membership.endpoints) {
+        if (gateway == readdressed) addresses.gateways[gateway] = net::parse_endpoint(text).value();
+    }
     live::follow_lists(addresses, loaded.directory, state);
     const live::GatewaySetup started = provisioned_setup(state);
     const std::vector<Channel> channels = std::exchange(loaded.radio.hardware, started.hardware).channels;

@@ -7,6 +7,7 @@
 #include "punctual/core/membership.hpp"
 #include "punctual/host/setup_file.hpp"
 #include "punctual/live/provisioning/change_rules.hpp"
+#include "punctual/live/provisioning/outside_records.hpp"
 #include "punctual/live/provisioning/plant_numbers.hpp"
 #include "punctual/live/provisioning/sites.hpp"
 #include "punctual/live/provisioning/started_settings.hpp"
@@ -68,28 +69,25 @@ std::vector<Channel> held_channels(const StateFolder& state, const Running& runn
 }  // namespace
 
 Ungranted read_ungranted(const StateFolder& state) {
-    const Path file = state.root / Ungranted::file;
+    const Path file = recorded_note(state, Ungranted::file);
     return exists(file) ? host::read_setup<Ungranted>(file) : Ungranted{};
 }
 
 void note_ungranted(const StateFolder& state, const Ungranted& ungranted) {
-    const Path file = state.root / Ungranted::file;
-    if (!ungranted.flows.empty() || !ungranted.needed_gateways.empty() || ungranted.channels) {
-        net::write_private_file(file, host::setup_text(ungranted));
-    } else if (remove(file)) {
-        net::sync_folder_of(file);
-    }
+    const bool any = !ungranted.flows.empty() || !ungranted.needed_gateways.empty() || ungranted.channels;
+    write_recorded_note(state, Ungranted::file, any ? host::setup_text(ungranted) : "");
+}
+
+void note_open_trial(const StateFolder& state, const OpenTrial& trial) {
+    write_recorded_note(state, OpenTrial::file, host::setup_text(trial));
 }
 
 bool has_open_trial(const StateFolder& state) {
-    const Path file = state.root / OpenTrial::file;
+    const Path file = recorded_note(state, OpenTrial::file);
     return exists(file) && net::read_file(file).starts_with(OpenTrial::heading);
 }
 
-void close_trial(const StateFolder& state) {
-    const Path file = state.root / OpenTrial::file;
-    if (remove(file)) net::sync_folder_of(file);
-}
+void close_trial(const StateFolder& state) { write_recorded_note(state, OpenTrial::file, ""); }
 
 std::map<FlowId, FlowSpec> discount_open_trial(const StateFolder& state, Directory& in_force) {
     std::map<FlowId, FlowSpec> on_trial;

@@ -33,6 +33,7 @@ struct OpenTrial {
     static auto fields(auto& self) { return std::tie(self.before, self.tried); }
 };
 
+void note_open_trial(const StateFolder& state, const OpenTrial& trial);
 /// A note of 0.3.0 does not count, since it does not say what was tried.
 bool has_open_trial(const StateFolder& state);
 /// Call it once the folders have the result, as they do after `hold_back` and `provision` on a stopped plant.

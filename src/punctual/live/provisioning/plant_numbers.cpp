@@ -47,8 +47,8 @@ Numbering known_numbering(const StateFolder& state) {
     require_sources(state);
     Numbering numbering = load_numbering(state.root / numbering_file);
     for (int format = numbering_format(); format >= last_shared_format; --format) {
-        for (const Path& copy : all_records(state, "numbering", extension_of(format))) {
-            Numbering outside = load_numbering(copy);
+        if (const auto copy = record_to_read(state, "numbering", extension_of(format))) {
+            Numbering outside = load_numbering(*copy);
             // One that clashes is of another copy of the folder, and not of a later time of this one.
             if (outside.directory.version > numbering.directory.version &&
                 clash(numbering.directory, outside.directory).empty())
@@ -71,7 +71,7 @@ void save_numbering(const StateFolder& state, const Numbering& numbering) {
     net::write_private_file(state.root / numbering_file, text);
     // Every backup has the first version.
     if (numbering.directory.version <= 1) return;
-    const auto copy = own_record(state, "numbering", extension_of(numbering_format()));
+    const auto copy = record_to_write(state, "numbering", extension_of(numbering_format()));
     if (!copy) return;
     try {
         net::make_private_folder(copy->parent_path());

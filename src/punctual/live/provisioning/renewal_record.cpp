@@ -54,7 +54,7 @@ private:
 };
 
 void update_copy(const StateFolder& state, const auto& write) {
-    const auto folder = own_record(state, record_kind, "");
+    const auto folder = record_to_write(state, record_kind, "");
     if (!folder) return;
     try {
         net::make_private_folder(*folder);
@@ -105,8 +105,8 @@ void record_oldest_authority(const StateFolder& state, std::uint32_t generation)
 
 void recall_renewals(const StateFolder& state) {
     if (!exists(state.authority()) || !exists(state.plant_key())) return;
-    std::ignore = own_record(state, record_kind, "");  // From now on, copies of this folder are known to be younger.
-    for (const Path& folder : followed_records(state, record_kind, "")) {
+    if (const auto record = record_to_read(state, record_kind, "")) {
+        const Path& folder = *record;
         refuse_retired(folder, state.authority(),
                        fmt::format("restore a backup from after the last `punctual renew authority`. If that was only "
                                    "tried on a copy, delete {}",
@@ -119,18 +119,7 @@ void recall_renewals(const StateFolder& state) {
             record_keys(state, recorded);
         }
     }
-    const StateKeys keys(state);
-    record_keys(state, keys.renewed);
-    const std::uint32_t authority = net::facts_of(net::Credential{net::read_file(state.authority())}).authority;
-    for (const Path& folder : all_records(state, record_kind, "")) {
-        if (keys_in_copy(folder, keys.founding).version <= keys.renewed.version &&
-            read_oldest_authority(folder) <= authority)
-            continue;
-        host::log_line(
-            fmt::format("a copy of this state folder has retired the keys or authority that this one still uses. If "
-                        "the plant ran from that copy, renew them again. If it was a rehearsal, delete {}",
-                        folder.string()));
-    }
+    record_keys(state, StateKeys(state).renewed);
 }
 
 }  // namespace punctual::live

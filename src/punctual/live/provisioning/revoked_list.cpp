@@ -106,7 +106,7 @@ void add_revoked(const Path& file, const std::set<std::string>& names) {
 
 std::set<std::string> revoked_clients(const StateFolder& state) {
     std::set<std::string> names = read_revoked(state.root / revoked_file);
-    for (const Path& copy : all_records(state, "revoked", ".txt")) names.merge(read_revoked(copy));
+    if (const auto copy = record_to_read(state, "revoked", ".txt")) names.merge(read_revoked(*copy));
     std::error_code none_yet;
     for (const Path& gateway : fs::directory_iterator(state.gateways(), none_yet)) {
         try {
@@ -119,7 +119,7 @@ std::set<std::string> revoked_clients(const StateFolder& state) {
 }
 
 void keep_revoked_copy(const StateFolder& state) {
-    const auto copy = revoked_copy(state);
+    const auto copy = record_to_write(state, "revoked", ".txt");
     try {
         const std::set<std::string> names = revoked_clients(state);
         if (!copy || names.empty()) return;
@@ -130,7 +130,5 @@ void keep_revoked_copy(const StateFolder& state) {
                    error.what());
     }
 }
-
-std::optional<Path> revoked_copy(const StateFolder& state) { return own_record(state, "revoked", ".txt"); }
 
 }  // namespace punctual::live

@@ -20,8 +20,4 @@ std::set<std::string> revoked_clients(const StateFolder& state);
 /// Adds them all to the copy, or says on standard error that it can't.
 void keep_revoked_copy(const StateFolder& state);
 
-/// A copy of the state folder's list outside it, which a folder from a backup therefore does not take back.
-/// Nothing for a user without a home.
-std::optional<Path> revoked_copy(const StateFolder& state);
-
 }  // namespace punctual::live
