@@ -3,7 +3,6 @@
 
 #include "gateway/cluster.hpp"
 #include "punctual/core/lineage.hpp"
-#include "support/known_issue.hpp"
 
 namespace punctual::testing {
 namespace {
@@ -99,7 +98,7 @@ protected:
         for (std::size_t i = 1; i < cluster.client(); ++i) cluster[i].sync_time = 1s;
         cluster.send(0, wire::DirectoryUpdate{first, made_from});
         cluster.run_for(50ms);
-        if (made_from != 0) first.version = made_from + 1;
+        first.version = cluster.directory.version + 1;
         EXPECT_EQ(cluster[0].mesh_directory, first);
         for (std::size_t i = 0; i < cluster.client(); ++i) {
             cluster[i].writing.reset();
@@ -142,12 +141,26 @@ TEST_P(RivalsAmongThree, AnUnconfirmedProposalThatSkipsAVersionUndoesNoChange) {
 }
 
 // A controller of 0.3.0 does not say from which version it made its proposal.
-TEST_P(RivalsAmongThree, KnownIssueAReleasedControllersProposalThatSkipsAVersionUndoesAChange) {
+TEST_P(RivalsAmongThree, AReleasedControllersProposalThatSkipsAVersionUndoesNoChange) {
     Directory skipping = cluster.directory;
     skipping.version = 3;
+    skipping.flows.front().spec.period *= 2;
     propose_across_a_power_cut(skipping, other);
-    expect_known_issue(cluster[1].mesh_directory.devices,
-                       {.right = ::testing::Eq(other.devices), .at_worst = ::testing::Eq(skipping.devices)});
+    expect_everywhere(other);
+}
+
+TEST_F(Lists, AReleasedControllerIsToldTheVersionThatItWaitsFor) {
+    const Directory skipping = with_valve(first, "PV-202", 1000);
+    for (int repeat = 0; repeat < 2; ++repeat) {
+        cluster.send(0, wire::DirectoryUpdate{skipping});
+        cluster.run_for(1s);
+        EXPECT_EQ(in_force(), with_valve(first, "PV-202", 2));
+    }
+    EXPECT_TRUE(std::ranges::any_of(cluster.received, [&](const auto& received) {
+        const auto& [from, message] = received;
+        const auto* told = std::get_if<wire::DirectoryUpdate>(&message);
+        return told != nullptr && told->directory == skipping;
+    }));
 }
 
 TEST_P(RivalsAmongThree, StayTiedButStoreReadingsUntilTheThirdGatewayIsBack) {
@@ -360,7 +373,8 @@ TEST_F(Lists, ThoseOfTheFolderAreTakenAgainAfterATornWrite) {
 }
 
 TEST_F(Lists, NewOnesWithALowVersionAreTroubleAndOldOnesAreNot) {
-    propose(with_valve(first, "PV-202", 3));
+    cluster.act(0, [&](WiredSide& side, Instant now) { side.follow(now, with_valve(first, "PV-202", 3)); });
+    cluster.run_for(1s);
     restart_with(first);
     EXPECT_THAT(cluster[2].counters().trouble, ::testing::Not(HasSubstr("lists")));
     Directory behind = first;

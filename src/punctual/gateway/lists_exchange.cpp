@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "punctual/core/lineage.hpp"
 #include "punctual/core/membership.hpp"
 #include "punctual/wire/list_rules.hpp"
 
@@ -96,8 +97,16 @@ void ListsExchange::on_folder(Instant now, const Directory& given) {
     if (gateway_.directory.has_offer()) gateway_.quorum.poll(now);
 }
 
-void ListsExchange::on_proposal(Instant now, const wire::DirectoryUpdate& proposed) {
+void ListsExchange::on_proposal(Instant now, LinkId controller, const wire::DirectoryUpdate& proposed) {
     if (proposal_ || proposed.directory.version <= gateway_.directory.stamp().version) return;
+    // A controller of 0.3.0, which gives no `made_from`, repeats its proposal until it sees the version that it has
+    // asked for. It alone is told that number, and goes back to the plant's at the next change.
+    if (proposed.made_from == 0 && same_lists(proposed.directory, gateway_.directory.directory())) {
+        if (!gateway_.directory.is_confirmed()) return;
+        wire::DirectoryUpdate answer = gateway_.directory.for_clients();
+        answer.directory.version = proposed.directory.version;
+        return gateway_.to_clients.send(controller, answer);
+    }
     proposal_ = {proposed, now};
     gateway_.quorum.poll(now);
 }
@@ -134,9 +143,8 @@ void ListsExchange::advance(Instant now) {
     const Directory& in_force = gateway_.directory.directory();
     if (proposed.version <= in_force.version || !same_gateways(proposed, in_force) || proposed.band != in_force.band)
         return;
-    // Lists that skipped a version would outrank its confirmed ones, even from a single disk. A controller of 0.3.0,
-    // which gives no `made_from`, repeats its proposal until it sees the version that it has asked for.
-    if (made_from != 0) proposed.version = made_from + 1;
+    // Lists that skipped a version would outrank its confirmed ones, even from a single disk.
+    proposed.version = in_force.version + 1;
     proposed.membership = in_force.membership;
     proposed.past.departures = in_force.past.departures;
     take_change(now, proposed);

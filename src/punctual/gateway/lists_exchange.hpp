@@ -40,7 +40,7 @@ public:
 
     void on_folder(Instant now, const Directory& given);
     /// A controller sends its change again until it is confirmed.
-    void on_proposal(Instant now, const wire::DirectoryUpdate& proposed);
+    void on_proposal(Instant now, LinkId controller, const wire::DirectoryUpdate& proposed);
     /// An administrator has read a quorum itself. Lists that break the rules are ignored.
     void take_change(Instant now, const Directory& newer);
     void on_written();
