@@ -24,5 +24,4 @@ A change of gateways or channels is never tentative. Only `apply` makes those, o
 ## Left open
 
 - With one gateway of three off, a tie between the other two lasts until it is back. Readings go on, but the lists can't be changed.
-- A proposal of a controller of 0.3.0 that [skips a version](bugs/skipped-version-undoes-a-change.md), and that only one disk had at a power cut, still outranks a change of a lower version.
 - A gateway of 0.3.0 calls all its lists confirmed.

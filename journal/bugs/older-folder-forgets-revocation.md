@@ -4,6 +4,6 @@
 
 **Showed:** the state had moved by a copy, and a client was revoked there. From the old folder, the client moved a valve.
 **Cause:** every younger folder passed for a rehearsal. The two cases look the same.
-**Fix:** revocations and numbers count from every path again. Keys and authorities of a younger folder are still passed over, now with a warning.
-**Cost:** a revocation or change that is only rehearsed reaches the original, as in 0.3.0.
-**Test:** `AfterARehearsal.ItsRevocationsAndNumbersCountInTheOriginal`, and `AfterARehearsal.KnownIssueThatWasTheRealPlant*` for what is left.
+**Fix:** at first only revocations and numbers counted from every path again, and retired keys still came back. Now [the operator says which copy is a drill](rehearsal-renews-the-real-plant.md), and all others share one record.
+**Cost:** a rehearsal that is not declared reaches the original.
+**Test:** `CopiedState.ThatWasTheRealPlantPassesItsChangesToTheOriginal`.
