@@ -130,3 +130,17 @@ Expected failures that became plain tests with the same steps are not listed. [C
 | `LyingRelay.KnownIssue*` and `KnownIssueEachSidePlans*` | Each floor is the worst possible result. `GivesNoCommandMoreThanAStep` bounds the first |
 | `KnownIssueAValueSeemsYounger*`, `KnownIssueThatWasTheRealPlant*` and `KnownIssueADrillCounts*` | A plain test demands the opposite answer to like input, so no fix can turn these without editing them. The first steps no clock |
 | `test_running_release.py` and `AfterARehearsal.*` | They skip themselves without the source's history, or without times of birth |
+
+## From 2ef18bfb to 726987eb, and from 668af9d5 to 6e4052f7
+
+A model that had written none of the code read every line that these commits removed or changed in an existing test. They leave `tools/check`, the swarm, the report and the radio as they were.
+
+| Edit | Verdict |
+|---|---|
+| `SwarmTrials.test_known_issue_it_breaks_no_rule`, e561e183 | **Looser, and now restored.** To let seed 1000033 pass, its floor accepted a `not_readmitted` with no cause, which any fault could give. The old floor holds at a1655c5e: two seeds of seven fail, both with `path_too_slow` |
+| `ChangingChannels.ASecondChangeFollowsTheFirst`, d43f2aff | **Looser, until 419a95c7 restored it.** A regression became a listed expected failure that allowed three marked flows. It has its first assertions again. That fix only drew the run anew, as [its entry](bugs/second-change-of-channels-marks-flows.md) admits |
+| `ChangingUnlikeChannels.KnownIssue*` | Stricter. Seed 1 has a floor of its own, and the seeds and other limits are the same |
+| `GivenUpSensor.GoesOnSending*` | As strict. Its helper moved to the fixture, with the same ten readings |
+| `Sinks.DoNotTakeABundle*`, `StoresSeen.AreHandedBack*`, `test_slower_valve.py` | As strict. The same values are spelled differently for the compiler or the type checker |
+| `test_held_back.py`, `test_retired_authority.py` | Stricter. Each only gains an assertion |
+| `PageTest.tearDown` | As strict. It leaves the page after a test's assertions, so the two tests that read the browser's log still see their own errors |

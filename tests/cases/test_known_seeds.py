@@ -168,9 +168,8 @@ class SwarmTrials(unittest.TestCase):
 
     def test_known_issue_it_breaks_no_rule(self) -> None:
         def has_only_a_poor_path(found: dict[str, str]) -> bool:
-            """There is no cause if the flow is back at that instant, but for under 10 s."""
             return found.keys() == {"not_readmitted"} and found["not_readmitted"].endswith(
-                (": busy_relay", ": path_too_slow", ": missing", " s: "))
+                (": busy_relay", ": path_too_slow", ": missing"))
 
         expect_known_issue(self.failures(1000166, 52000, 1000033, 1000091, 1000311, 1000063, 1000179),
                            right=equal_to({}),
