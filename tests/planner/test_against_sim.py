@@ -1,5 +1,6 @@
 """`plan` says nothing that `sim` contradicts."""
 import json
+import tempfile
 from pathlib import Path
 from typing import Any
 
@@ -51,7 +52,21 @@ class AgainstSim(ProgramTest):
         plant = self.plant(["PV,actuator,900,0"], ["PV.OUT,PV,down,250,,200,0.9,B"])
         later = self.scenario('type = "open"\nat_s = 110\nflows = ["PV.OUT"]')
         self.assertEqual(self.answer("sim", plant, later)["offered_per_s"], 0)
-        self.assertEqual(self.answer("plan", plant, later, "--no-headroom")["scenario"]["not_admitted"], 0)
+        totals = self.answer("plan", plant, later, "--no-headroom")["scenario"]
+        self.assertEqual((totals["not_admitted"], totals["loops_held"]), (0, 1))
+
+    def test_a_loop_that_opens_later_has_its_single_points_of_failure(self) -> None:
+        plant = self.plant(["RP,repeater,6,0", "PV,actuator,12,0"], ["PV.OUT,PV,down,250,,200,0.95,L"])
+        later = self.scenario('type = "open"\nat_s = 120\nflows = ["PV.OUT"]')
+        losses = self.answer("plan", plant, later, "--any-one-loss")["losses"]
+        self.assertEqual([loss["device"] for loss in losses if loss["loops_lost"]], ["RP"])
+
+    def test_a_fix_reaches_a_flow_that_opens_later(self) -> None:
+        plant = self.plant(["PT,sensor,17,0"], ["PT.PV,PT,up,250,,200,0.9,A"])
+        later = self.scenario('type = "open"\nat_s = 120\nflows = ["PT.PV"]')
+        fixed = Path(self.enterContext(tempfile.TemporaryDirectory())) / "fixed"
+        self.assertTrue(self.answer("plan", plant, later, "--fix", fixed)["added"])
+        self.assertEqual(self.answer("plan", fixed, "--no-headroom")["quiet"]["not_admitted"], 0)
 
     def test_no_alarm_is_carried_under_a_loss_that_stops_it(self) -> None:
         plant = self.plant(["PT,sensor,5,0"], ["PT.PV,PT,up,1000,50,200,0.9,A"])

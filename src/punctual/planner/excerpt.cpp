@@ -36,6 +36,14 @@ Scenario excerpt(const Scenario& whole, Duration from, Duration length, Duration
     return part;
 }
 
+Scenario with_every_flow(Scenario scenario, Span span) {
+    std::erase_if(scenario.events, [&](const Event& event) {
+        const Span open{TrueTime{event.at}, event.lasts ? TrueTime{event.at + *event.lasts} : end_of_time};
+        return std::holds_alternative<event::Open>(event.what) && !open.overlaps(span);
+    });
+    return scenario;
+}
+
 std::vector<Event> lasting_conditions(const Scenario& scenario) {
     std::vector<Event> events = scenario.events;
     std::erase_if(events, [](const Event& event) {

@@ -11,6 +11,10 @@ Duration moment_of_interest(const Scenario& scenario);
 /// which is scored. Events keep their times relative to `from`.
 Scenario excerpt(const Scenario& whole, Duration from, Duration length, Duration settling);
 
+/// A flow that the scenario has open at no time within `span` is open throughout in the result. That is for answers
+/// about the whole plant, which would otherwise pass a flow that was never tried.
+Scenario with_every_flow(Scenario scenario, Span span);
+
 /// What holds from the cold start to the end, such as a wall or loss. No alarm is among it.
 std::vector<Event> lasting_conditions(const Scenario& scenario);
 

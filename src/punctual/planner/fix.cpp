@@ -11,6 +11,11 @@
 namespace punctual::planner {
 namespace {
 
+Scenario judged_part(const std::optional<Scenario>& scenario, const PlanOptions& options) {
+    const Scenario part = watched(scenario, options).part;
+    return with_every_flow(part, {TrueTime{part.score_from}, TrueTime{part.score_until}});
+}
+
 /// In a shortfall, a lost loop, a flow of priority 0 or a device out of reach weighs as much as this much of the share.
 constexpr double loop_weight = 0.02;
 constexpr int gateway_rounds = 4;
@@ -42,7 +47,7 @@ public:
         : given_devices_(plant.directory.devices.size()),
           owners_(flow_devices(plant.directory)),
           options_(options),
-          scenario_(watched(scenario, options).part),
+          scenario_(judged_part(scenario, options)),
           plant_(plant),
           trial_(run_trials("The plant as it is", {run_of(plant, scenario_)}, options).front()) {
         for (std::size_t i = 0; i < owners_.size(); ++i) {

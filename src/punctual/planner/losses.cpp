@@ -111,6 +111,8 @@ Losses find_losses(const Plant& plant, const std::optional<Scenario>& scenario, 
     const Scenario whole = scenario.value_or(Scenario{});
     Scenario part =
         excerpt(whole, moment_of_interest(whole), loss_delay + options.watch.value_or(loss_watch), full_settling);
+    const TrueTime loss_time{part.score_from + loss_delay};
+    part = with_every_flow(part, {loss_time, loss_time + 1us});
     part.seed = options.seed;
     Trunk trunk(plant, part, options);
     Losses found{trunk.grow()};

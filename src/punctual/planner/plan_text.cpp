@@ -70,11 +70,11 @@ std::string trial_text(const Plant& plant, const Plan& plan, const Trial& trial)
     return text;
 }
 
-Json totals_json(const Trial& trial) {
+Json totals_json(const Plant& plant, const Trial& trial) {
     return {{"admitted", trial.count_admitted()},
             {"not_admitted", trial.admitted.size() - trial.count_admitted()},
             {"loops", trial.findings.loops},
-            {"loops_held", trial.findings.loops_held},
+            {"loops_held", count_whole_loops(plant, trial)},
             {"promises_kept", trial.findings.breaches.empty()}};
 }
 
@@ -118,7 +118,8 @@ std::string sharing_text(const Plant& plant, const Plan& plan) {
 Json offers_json(const Plant& plant, const Plan& plan, const Offers& offers) {
     Json taken{{"withdrawn", offers.withdrawn}, {"in_vain", offers.in_vain}};
     for (std::size_t i = 0; i < offers.trials.size(); ++i)
-        (taken[plan.trials[i].name] = totals_json(offers.trials[i]))["displaced"] = displaced(plant, plan, offers, i);
+        (taken[plan.trials[i].name] = totals_json(plant, offers.trials[i]))["displaced"] =
+            displaced(plant, plan, offers, i);
     return taken;
 }
 
@@ -128,7 +129,7 @@ std::string plan_json(const Plant& plant, const Plan& plan, const PlanOptions& o
     const Names names(plant.directory);
     Json result = heading_json(plant, options);
     result["watched_s"] = plan.trials.front().watched_s();
-    for (const Trial& trial : plan.trials) result[trial.name] = totals_json(trial);
+    for (const Trial& trial : plan.trials) result[trial.name] = totals_json(plant, trial);
     if (!plan.offers.trials.empty()) result["with_offers"] = offers_json(plant, plan, plan.offers);
     if (!plan.rates.trials.empty()) result["with_rates"] = offers_json(plant, plan, plan.rates);
     if (plan.trials.size() > 1) {
@@ -169,7 +170,7 @@ std::string plan_text(const Plant& plant, const Plan& plan, const PlanOptions& o
                             quiet ? "Quiet"
                                   : fmt::format("Scenario from {:g} to {:g} s", to_seconds(plan.watched_from),
                                                 to_seconds(plan.watched_from) + trial.watched_s()),
-                            trial.count_admitted(), trial.admitted.size(), trial.findings.loops_held,
+                            trial.count_admitted(), trial.admitted.size(), count_whole_loops(plant, trial),
                             trial.findings.loops, breach_text(trial));
         if (const auto loops = lost_loops(plant, trial); !loops.empty())
             text += fmt::format("  loops lost: {}\n", fmt::join(loops, ", "));
