@@ -38,8 +38,8 @@ class Mqtt(LiveTest):
         self.assertTrue(any("running" in line for line in broker.stderr))
         return broker
 
-    def start_bridge_with_its_log(self) -> subprocess.Popen[str]:
-        command = [os.environ["PUNCTUAL"], "mqtt", "--broker", self.port]
+    def start_bridge_with_its_log(self, *options: str) -> subprocess.Popen[str]:
+        command = [os.environ["PUNCTUAL"], "mqtt", "--broker", self.port, *options]
         bridge = self.enterContext(subprocess.Popen(command, stderr=subprocess.PIPE, text=True))
         self.addCleanup(bridge.kill)
         return bridge
@@ -86,10 +86,8 @@ class Mqtt(LiveTest):
         self.assertEqual(self.messages("punctual/bridge"), {"punctual/bridge": {"online": False}})
 
     def test_tls_needs_a_broker_that_the_authority_vouches_for(self) -> None:
-        for name in "broker", "stranger":
-            self.call("openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", f"/CN={name}", "-addext",
-                      "subjectAltName=IP:127.0.0.1", "-keyout", f"{name}.key", "-out", f"{name}.pem")
-        trusted = self.scratch / "broker.pem"
+        trusted = self.brokers_certificate()
+        self.brokers_certificate("stranger")
         self.start_broker(f"allow_anonymous true\ncertfile {trusted}\nkeyfile {trusted.with_suffix('.key')}")
         refusal = self.punctual("mqtt", "--broker", self.port, "--ca-file", "stranger.pem", status=3)
         self.assertIn("the broker at", refusal)
@@ -97,6 +95,25 @@ class Mqtt(LiveTest):
         self.assertIn("for another host", refusal)
         self.start("mqtt", "--broker", self.port, "--ca-file", trusted)
         eventually(lambda: self.messages("punctual/readings/PT-1.PV", "--cafile", str(trusted)))
+
+    def test_an_authority_that_has_left_the_file_is_trusted_no_longer(self) -> None:
+        authority = self.scratch / "authority.pem"
+        settings = {}
+        for name in "new", "old":
+            certificate = self.brokers_certificate(name)
+            settings[name] = f"allow_anonymous true\ncertfile {certificate}\nkeyfile {certificate.with_suffix('.key')}"
+            shutil.copy(certificate, authority)
+        bridge = self.start_bridge_with_its_log("--ca-file", str(authority))
+        for name in "old", "new":
+            shutil.copy(self.scratch / f"{name}.pem", authority)
+            broker = self.start_broker(settings[name])
+            eventually(lambda: self.messages("punctual/readings/+", "--cafile", str(authority)))
+            broker.kill()
+            broker.wait()
+        self.start_broker(settings["old"])
+        time.sleep(3)
+        self.assertEqual(self.messages("#", "--cafile", str(self.scratch / "old.pem")), {})
+        self.assertIsNone(bridge.poll())
 
     def test_a_bridge_that_is_started_again_is_not_overtaken_by_its_old_connection(self) -> None:
         self.start_broker()
@@ -112,10 +129,10 @@ class Mqtt(LiveTest):
             old.kill()
             self.assertNotIn("false", listener.stdout.read())
 
-    def brokers_certificate(self) -> Path:
-        self.call("openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=broker", "-addext",
-                  "subjectAltName=IP:127.0.0.1", "-keyout", "broker.key", "-out", "broker.pem")
-        return self.scratch / "broker.pem"
+    def brokers_certificate(self, name: str = "broker") -> Path:
+        self.call("openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", f"/CN={name}", "-addext",
+                  "subjectAltName=IP:127.0.0.1", "-keyout", f"{name}.key", "-out", f"{name}.pem")
+        return self.scratch / f"{name}.pem"
 
     def test_a_broker_of_tls_1_2_that_demands_a_client_certificate_is_named(self) -> None:
         trusted = self.brokers_certificate()

@@ -92,6 +92,13 @@ void demand_name(mosquitto* client, std::string& host) {
     require(mosquitto_void_option(client, MOSQ_OPT_SSL_CTX, context.get()), "TLS");
 }
 
+std::shared_ptr<SSL_CTX> tls_context_of(mosquitto* client) {
+    const auto* session = static_cast<const SSL*>(mosquitto_ssl_get(client));
+    if (session == nullptr) return nullptr;
+    SSL_CTX_up_ref(SSL_get_SSL_CTX(session));
+    return {SSL_get_SSL_CTX(session), SSL_CTX_free};
+}
+
 bool is_name(const std::string& host) {
     std::error_code error;
     asio::ip::make_address(host, error);
@@ -155,11 +162,14 @@ MqttLink::MqttLink(const BrokerSettings& settings, const MqttMessage& will,
 int MqttLink::connect(const std::stop_token& stop) {
     int result = MOSQ_ERR_EAI;
     for (const std::string& address : addresses_of(broker_.host)) {
+        // libmosquitto adds the file's authorities at each connection, and never takes one out.
+        if (tls_) SSL_CTX_set_cert_store(tls_.get(), X509_STORE_new());
         result = connect_within_limits(
             [&] { return mosquitto_connect(client_.get(), address.c_str(), broker_.port, keep_alive_s); });
         const net::MachineTime limit = net::machine_now() + patience;
         while (!connected_ && result == MOSQ_ERR_SUCCESS && net::machine_now() < limit && !stop.stop_requested())
             result = take_turn();
+        if (connected_) tls_ = tls_context_of(client_.get());
         if (connected_ || result == MOSQ_ERR_PROTOCOL || stop.stop_requested()) break;
     }
     return result;

@@ -14,6 +14,7 @@
 #include "punctual/net/endpoint.hpp"
 
 struct mosquitto;
+struct ssl_ctx_st;
 
 namespace punctual::bridge {
 
@@ -72,6 +73,7 @@ private:
     int take_turn();
 
     net::Endpoint broker_;
+    std::shared_ptr<ssl_ctx_st> tls_;  ///< From the first connection on.
     std::unique_ptr<mosquitto, void (*)(mosquitto*)> client_;
     std::atomic<int> answer_ = -1;  ///< The reason code of the broker's last CONNACK.
     std::atomic<bool> connected_ = false;
