@@ -143,11 +143,14 @@ class LiveTest(ProgramTest):
         holder.bind(("127.0.0.1", 0))
         return int(holder.getsockname()[1])
 
-    def provision(self, *options: str) -> Path:
+    def write_addresses(self) -> str:
         lines = [f'air = "127.0.0.1:{self.free_port()}"', "[gateways]"]
         lines += [f'{name} = "127.0.0.1:{self.free_port()}"' for name in GATEWAYS]
         (self.scratch / "addresses.toml").write_text("\n".join(lines))
-        self.punctual("provision", self.plant, "--addresses", "addresses.toml", "--state", "state", *options)
+        return "addresses.toml"
+
+    def provision(self, *options: str) -> Path:
+        self.punctual("provision", self.plant, "--addresses", self.write_addresses(), "--state", "state", *options)
         return self.scratch / "state"
 
     def audit(self) -> dict[str, Any]:

@@ -87,6 +87,7 @@ void make_private_folder(const std::filesystem::path& path) {
     if (path.empty() || std::filesystem::is_directory(path)) return;
     make_private_folder(path.parent_path());
     require_success(mkdir(path.c_str(), S_IRWXU) == 0 || errno == EEXIST, path.native());
+    sync_folder_of(path);
 }
 
 }  // namespace punctual::net

@@ -48,7 +48,7 @@ enum class Sync : bool { no, yes };
 void write_private_file(const std::filesystem::path& path, std::string_view text, Sync sync = Sync::yes);
 /// Makes the file hold that much of the disk, or as much as there is. Its contents stay.
 void keep_room(const std::filesystem::path& path, std::size_t bytes) noexcept;
-/// Makes the folder and those above it, where they are missing, for their owner alone.
+/// Makes the folder and those above it, where they are missing, for their owner alone. They outlast a power cut.
 void make_private_folder(const std::filesystem::path& path);
 
 /// A file that comes and goes, and can be written on a full disk, since its room is kept while it is not there.

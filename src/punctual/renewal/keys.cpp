@@ -62,7 +62,7 @@ void Keys::put_in_force(const PlantKeys& keys) {
     const Directory& directory = gateways_.directory();
     Hardware hardware = live::provisioned_setup(state_).hardware;
     if (directory.band.changes > 0) hardware.channels = directory.band.channels;
-    live::write_device_files(state_, directory, hardware, keys_, net::Sync::yes);
+    live::write_device_files(state_, directory, hardware, keys_);
 }
 
 std::set<std::string> Keys::await_devices() {

@@ -11,7 +11,7 @@ namespace punctual::live {
 namespace fs = std::filesystem;
 
 void write_device_files(const StateFolder& state, const Directory& directory, const Hardware& hardware,
-                        const StateKeys& keys, net::Sync sync) {
+                        const StateKeys& keys) {
     std::map<Address, std::vector<FlowEntry>> flows;
     for (const FlowEntry& flow : directory.flows) flows[flow.spec.device].push_back(flow);
     std::map<Address, Instruments> instruments;
@@ -28,10 +28,10 @@ void write_device_files(const StateFolder& state, const Directory& directory, co
         keys.give_to(setup, directory);
         const Path file = state.device(device.name);
         const std::string text = host::setup_text(setup);
-        if (stale.erase(file) == 0 || net::read_file(file) != text) net::write_private_file(file, text, sync);
+        if (stale.erase(file) == 0 || net::read_file(file) != text) net::write_private_file(file, text);
     }
     for (const Path& file : stale) {
-        if (file.extension() == ".device") fs::remove(file);
+        if (file.extension() == ".device" && fs::remove(file)) net::sync_folder_of(file);
     }
 }
 

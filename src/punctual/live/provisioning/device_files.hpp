@@ -7,7 +7,7 @@ namespace punctual::live {
 
 /// Writes the file of each device on these lists if it differs, and removes the others.
 void write_device_files(const StateFolder& state, const Directory& directory, const Hardware& hardware,
-                        const StateKeys& keys, net::Sync sync);
+                        const StateKeys& keys);
 
 /// Whether the file of a listed device has other keys than the state folder now knows, as after a restore.
 bool devices_lack_keys(const StateFolder& state, const Directory& directory);

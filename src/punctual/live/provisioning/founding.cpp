@@ -1,6 +1,7 @@
 #include "punctual/live/provisioning/founding.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <fstream>
 
@@ -23,6 +24,7 @@ std::string mark_text(const Path& file) {
 void note_new_plant(const StateFolder& state) {
     net::write_private_file(mark_file(state), "");
     std::ofstream(mark_file(state)) << mark_text(mark_file(state));
+    net::require_success(fsync(net::open_file(mark_file(state), O_WRONLY).number()) == 0, mark_file(state).native());
 }
 
 void note_founded(const StateFolder& state) {

@@ -204,8 +204,7 @@ void provision(const StateFolder& state, Plant& plant, const client::Addresses& 
 
     net::write_private_file(state.root / client::addresses_file, to_toml(addresses));
     write_access(state, state.air(), {std::string(client::air_name), net::Rights::air});
-    // A new plant has many, and nothing depends on them yet.
-    write_device_files(state, plant.directory, plant.radio.hardware, keys, founded ? net::Sync::yes : net::Sync::no);
+    write_device_files(state, plant.directory, plant.radio.hardware, keys);
     write_access(state, state.devices(), {"devices", net::Rights::device_host});
     for (const DeviceEntry& gateway : plant.directory.devices) {
         if (gateway.role != Role::gateway) continue;

@@ -1,0 +1,32 @@
+"""What `provision` has written outlasts a power cut, on a disk that keeps only what was synced."""
+import os
+import re
+from pathlib import Path
+
+from live_plant import LiveTest
+
+
+def unsynced(trace: str) -> set[Path]:
+    """The files with bytes, and the folders with entries, that no later call synced."""
+    found: set[Path] = set()
+    for call, arguments in re.findall(r"^(\w+)\((.*)\) += \d", trace, re.MULTILINE):
+        if call in ("mkdir", "rename"):
+            paths = [Path(path) for path in re.findall('"(.*?)"', arguments)]
+            found.add(paths[-1].parent)
+            if paths[0] in found:
+                found = found - {paths[0]} | {paths[-1]}
+        else:
+            file = {Path(re.findall("<(.*?)>", arguments)[0])}
+            found = found - file if "sync" in call else found | file
+    return found
+
+
+class ProvisionSyncs(LiveTest):
+    def test_a_new_plants_folder_is_on_the_disk(self) -> None:
+        state = self.scratch / "new" / "state"
+        trace = self.scratch / "trace"
+        self.call("strace", "-y", "-s", "0", "-o", trace, "-e", "trace=mkdir,rename,write,writev,fsync,fdatasync",
+                  os.environ["PUNCTUAL"], "provision", self.plant, "--state", state,
+                  "--addresses", self.write_addresses())
+        self.assertIn("PT-1.device", trace.read_text())
+        self.assertEqual({path for path in unsynced(trace.read_text()) if path.is_relative_to(self.scratch)}, set())
