@@ -339,7 +339,7 @@ TEST(Notes, OfAControllerThatIsKilledWhileCutOffAreStoredByTheNext) {
     ASSERT_EQ(seat.controller.status(valve).state, FlowState::degraded);
     seat.running = false;
     for (FakeGateway& gateway : bench.gateways) gateway.running = true;
-    bench.add({}).controller.recall({}, seat.controller.unconfirmed_changes(0s));
+    bench.add({}).controller.recall({}, seat.controller.unconfirmed_changes());
     bench.run_for(3s);
     EXPECT_EQ(stored(bench, RowKind::status).size() - before, 1);
 }

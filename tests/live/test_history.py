@@ -8,7 +8,6 @@ import sqlite3
 import subprocess
 from datetime import UTC, datetime
 
-from known_issue import equal_to, expect_known_issue
 from live_plant import DEVICES, GATEWAYS, ServingTest, eventually
 
 LOOPS = """flow,device,direction,period_ms,deadline_ms,q,loop
@@ -89,12 +88,14 @@ class History(ServingTest):
         run = self.run_plant()
         controller = self.start_controller()
         self.finish(run, interrupt=True)
-        eventually(lambda: list(self.state.glob("clients/*/*.unsent")))
+        assert controller.stdout
+        next(event for event in map(json.loads, controller.stdout) if event.get("state") == "degraded")
         controller.kill()
+        (unsent,) = self.state.glob("clients/*/*.unsent")
         killed = datetime.now(UTC).isoformat()
         self.run_plant()
         self.start_controller()
-        eventually(lambda: not list(self.state.glob("clients/*/*.unsent")))
+        eventually(lambda: not unsent.exists())
         ask = "history", "--kind", "gateways", "--to", killed
         eventually(lambda: "lost" in [row["state"] for row in self.attempt(*ask)])
 
@@ -110,9 +111,10 @@ class History(ServingTest):
         mark = next(event for event in map(json.loads, controller.stdout) if event.get("state") == "degraded")
         controller.kill()
         killed = datetime.now(UTC)
+        unsent = list(self.state.glob("clients/*/*.unsent"))
         run = self.run_plant()
         successor = self.start_controller()
-        eventually(lambda: not list(self.state.glob("clients/*/*.unsent")))
+        eventually(lambda: not any(file.exists() for file in unsent))
         ask = "history", mark["flow"], "--kind", "status", "--from", cut.isoformat()
         eventually(lambda: self.attempt(*ask))
         states = [row["state"] for row in self.attempt(*ask, "--to", killed.isoformat())]
@@ -120,10 +122,10 @@ class History(ServingTest):
             self.finish(process, interrupt=True)
         return "degraded" in states
 
-    def test_known_issue_a_cut_off_controller_that_is_killed_keeps_its_last_mark(self) -> None:
-        # On a busy host, a kill can come so late that the mark has been saved.
+    def test_a_cut_off_controller_that_is_killed_keeps_its_last_mark(self) -> None:
+        # On a busy host, one kill can come too late to prove anything.
         always = all(self.keeps_the_mark_of_a_cut_off_controller_that_is_killed_at_once() for _ in range(3))
-        expect_known_issue(always, right=equal_to(True), at_worst=equal_to(False))
+        self.assertTrue(always)
 
     def test_a_client_that_has_served_another_plant_is_no_witness_against_this_one(self) -> None:
         bench = self.start("run", self.plant, "--state", self.scratch / "bench")

@@ -20,8 +20,9 @@ namespace {
 
 /// How late a process without real-time priority may wake on a loaded machine.
 constexpr Duration scheduling_delay = 20ms;
-/// Rows that have been on their way for less are not worth a file.
-constexpr Duration usual_confirmation = 500ms;
+/// How long a change of state waits for its file. While no gateway answers, no reading waits behind it.
+constexpr Duration file_patience = 2ms;
+constexpr Duration file_patience_when_cut_off = 100ms;
 constexpr Duration wait_for_others = 1s;
 
 ControllerRole role_of(const Access& access, const ControllerOptions& options) {
@@ -67,9 +68,12 @@ struct ControllerClient::Parts final : ControlListener {
           unsent_file(access, !observer),
           keeping(loop, 1s, [this] {
               seen_file.keep(controller.stores_seen());
-              unsent_file.keep(controller.unconfirmed_changes(usual_confirmation));
+              unsent_file.keep(controller.unconfirmed_changes());
           }) {
         controller.recall(seen_file.last(), unsent_file.take_over());
+        controller.save_changes_with([this](const std::vector<HistoryRow>& changes, bool is_cut_off) {
+            unsent_file.add(changes, is_cut_off ? file_patience_when_cut_off : file_patience);
+        });
         wire.serve(controller);
         controller.subscribe(*this);
         dialer.start();
@@ -79,7 +83,7 @@ struct ControllerClient::Parts final : ControlListener {
 
     ~Parts() override {
         seen_file.finish(controller.stores_seen());
-        unsent_file.finish(controller.unconfirmed_changes(0s));
+        unsent_file.finish(controller.unconfirmed_changes());
     }
 
     void on_directory(const Directory& directory) override { dialer.follow(directory); }

@@ -1,16 +1,20 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
+#include <map>
+#include <memory>
 
 #include "punctual/client/access.hpp"
 #include "punctual/client/background_write.hpp"
+#include "punctual/client/plant_tag.hpp"
 #include "punctual/wire/control.hpp"
 
 namespace punctual::client {
 
-/// A controller that is cut off may end before a gateway has its changes of state. So it keeps those in a file of its
-/// own in its folder, and the next controller there takes over all such files. History gives a row once, however often
-/// it was sent.
+/// A controller may be killed before a gateway has its changes of state. So it appends each to a file of its own in its
+/// folder, and the next controller there takes over all such files. History gives a row once, however often it was
+/// sent. Other threads do the writing, so a disk that hangs holds up no mark.
 class UnsentFile {
 public:
     using Rows = std::vector<wire::HistoryRow>;
@@ -18,19 +22,28 @@ public:
     /// It does nothing unless the client `writes_history`.
     UnsentFile(const Access& access, bool writes_history);
 
-    /// The rows of earlier runs with this plant. Their files go with the next `keep`.
+    /// The rows of earlier runs with this plant. Their files go once this run's has been synced.
     [[nodiscard]] Rows take_over();
-    /// Writes them on another thread, unless the last write is still under way. With none, it removes the file.
+    /// Appends them with no sync, and waits that long for it.
+    void add(const Rows& changes, Duration patience);
+    /// Call it now and then. It syncs the file, or empties it if nothing is unsent.
     void keep(const Rows& unsent);
-    /// The same at the end of a run. It waits a moment for the disk.
+    /// The same at the end of a run, but it leaves no empty file. It waits a moment for the disk.
     void finish(const Rows& unsent);
 
 private:
-    std::filesystem::path path_;  ///< Empty if this client has no such file.
-    std::vector<std::filesystem::path> taken_over_;
+    /// A write that fails is made up for by the next `keep`.
+    void start(BackgroundWrite& thread, std::function<void()> write);
+
+    std::filesystem::path path_;                               ///< Empty if this client has no such file.
+    std::map<std::filesystem::path, std::string> taken_over_;  ///< With the text that each had.
     net::Credential credential_;
-    Rows last_;
+    PlantTag plant_;
+    std::size_t rows_in_file_ = 0;
+    std::shared_ptr<std::atomic<bool>> lacks_rows_ = std::make_shared<std::atomic<bool>>(false);
+    Rows waiting_;  ///< For a write that has outlasted the patience.
     BackgroundWrite write_;
+    BackgroundWrite sync_;
 };
 
 }  // namespace punctual::client

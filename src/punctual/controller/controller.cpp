@@ -67,8 +67,10 @@ bool Controller::ask_links(Address gateway, const wire::LinksWanted& wanted, wir
 
 wire::StoresSeen Controller::stores_seen() const { return logic_->around.gateways.witness().seen(); }
 
-std::vector<HistoryRow> Controller::unconfirmed_changes(Duration least_wait) const {
-    return logic_->around.notes.unconfirmed_changes(now() - least_wait);
+std::vector<HistoryRow> Controller::unconfirmed_changes() const { return logic_->around.notes.unconfirmed_changes(); }
+
+void Controller::save_changes_with(std::function<void(const std::vector<HistoryRow>&, bool)> saver) {
+    logic_->around.notes.set_saver(std::move(saver));
 }
 
 void Controller::recall(wire::StoresSeen earlier, const std::vector<HistoryRow>& unconfirmed) {

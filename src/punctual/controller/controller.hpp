@@ -82,8 +82,10 @@ public:
     /// What it knows of the gateways' stores. Keep that where it outlasts the process, and give it to the next run
     /// before any link comes up.
     [[nodiscard]] wire::StoresSeen stores_seen() const;
-    /// Likewise, the changes of state that it could not send, or that have gone unconfirmed for that long.
-    [[nodiscard]] std::vector<HistoryRow> unconfirmed_changes(Duration least_wait) const;
+    /// Likewise, the changes of state that no gateway has confirmed.
+    [[nodiscard]] std::vector<HistoryRow> unconfirmed_changes() const;
+    /// It is given new changes of state before any listener is, and must not call the controller.
+    void save_changes_with(std::function<void(const std::vector<HistoryRow>&, bool is_cut_off)> saver);
     void recall(wire::StoresSeen earlier, const std::vector<HistoryRow>& unconfirmed = {});
     /// Why certificates keep the driver from linking to any gateway; empty if they don't. It goes into the reasons.
     void set_handshake_refusal(std::string why);

@@ -58,12 +58,14 @@ void NoteWriter::follow_gateways(Instant now, const GatewayLinks& gateways) {
         }
     }
     for (auto& [what, span] : dropped_) span = {span.from + step, span.to + step};
+    if (saver_) unsaved_.assign(changes_.begin(), changes_.end());
 }
 
 void NoteWriter::add(wire::HistoryRow row) {
     if (row.kind == wire::RowKind::status) last_statuses_[row.flow] = row.serial;
     auto& commands = row.code == number(CommandOutcome::not_sent) ? unsent_commands_ : commands_;
     auto& rows = row.kind == wire::RowKind::command ? commands : changes_;
+    if (saver_ && has_gateways_time_ && &rows == &changes_) unsaved_.push_back(row);
     rows.push_back(std::move(row));
     if (waiting() > capacity) drop_one();
 }
@@ -95,19 +97,17 @@ wire::Notes NoteWriter::fill_batch() {
     return batch;
 }
 
-std::vector<wire::HistoryRow> NoteWriter::unconfirmed_changes(Instant sent_by) const {
+std::vector<wire::HistoryRow> NoteWriter::unconfirmed_changes() const {
     std::vector<wire::HistoryRow> rows;
     const auto is_change = [](const wire::HistoryRow& row) { return row.kind != wire::RowKind::command; };
-    for (const Sent& batch : sent_) {
-        if (batch.first_sent <= sent_by) std::ranges::copy_if(batch.notes.rows, std::back_inserter(rows), is_change);
-    }
+    for (const Sent& batch : sent_) std::ranges::copy_if(batch.notes.rows, std::back_inserter(rows), is_change);
     if (has_gateways_time_) rows.insert(rows.end(), changes_.begin(), changes_.end());
     return rows;
 }
 
 void NoteWriter::recall(const std::vector<wire::HistoryRow>& changes) {
     for (std::deque<wire::HistoryRow> rows(changes.begin(), changes.end()); !rows.empty();)
-        fill(sent_.emplace_back(Sent{.notes = {++last_batch_}, .is_early = true, .first_sent = long_ago}).notes, rows);
+        fill(sent_.emplace_back(Sent{.notes = {++last_batch_}, .is_early = true}).notes, rows);
 }
 
 Serial NoteWriter::last_status(FlowId flow) const {
@@ -153,7 +153,6 @@ void NoteWriter::send(Instant now, GatewayLinks& gateways, LinkId link, Sent& ba
     gateways.flush(link);
     batch.to = is_prompt(now, gateways, link) ? std::optional(link) : std::nullopt;
     batch.retry_at = now + patience;
-    batch.first_sent = std::min(batch.first_sent, now);
 }
 
 void NoteWriter::flush(Instant now, GatewayLinks& gateways) {
@@ -171,12 +170,15 @@ void NoteWriter::flush(Instant now, GatewayLinks& gateways) {
 void NoteWriter::send_changes(Instant now, GatewayLinks& gateways) {
     while (!changes_.empty() && may_send_more()) {
         const std::optional<LinkId> link = choose(now, gateways);
-        if (!link) return;
+        if (!link) break;
         Sent& batch = sent_.emplace_back(Sent{{++last_batch_}, true});
         fill(batch.notes, changes_);
         list_statuses(batch.notes.rows, sent_early_);
         send(now, gateways, *link, batch);
     }
+    if (unsaved_.empty()) return;
+    const auto prompt = [now](const GatewayLink& gateway) { return gateway.prompt(now); };
+    saver_(std::exchange(unsaved_, {}), std::ranges::none_of(gateways.all(), prompt));
 }
 
 void NoteWriter::on_kept(const wire::NotesKept& kept) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <optional>
 
@@ -15,6 +16,10 @@ public:
     /// commands, and changes of state last. Rows of the kind `dropped` tell later queries of that.
     static constexpr std::size_t capacity = 250'000;
 
+    using Saver = std::function<void(const std::vector<wire::HistoryRow>& changes, bool is_cut_off)>;
+
+    /// `send_changes` gives it each change of state once.
+    void set_saver(Saver saver) { saver_ = std::move(saver); }
     /// The date for a row of that instant. It is by the gateways' time of day, and by `own_offset` from the monotonic
     /// clock until one has given that. The rows that wait are then dated again.
     UtcTime date(Instant at, Duration own_offset, Instant now, const GatewayLinks& gateways);
@@ -31,8 +36,8 @@ public:
     void on_kept(const wire::NotesKept& kept);
     /// The changes of status that are unanswered, or were sent since the last `flush`, or go with the next.
     [[nodiscard]] std::vector<wire::WrittenStatus> statuses_on_their_way() const;
-    /// The changes of state that wait, or were first sent by then. None until they have the gateways' dates.
-    [[nodiscard]] std::vector<wire::HistoryRow> unconfirmed_changes(Instant sent_by) const;
+    /// The changes of state that wait or are unanswered. None until they have the gateways' dates.
+    [[nodiscard]] std::vector<wire::HistoryRow> unconfirmed_changes() const;
     /// Takes on those of an earlier run.
     void recall(const std::vector<wire::HistoryRow>& changes);
     /// The serial of the flow's last change of status that was added, or 0.
@@ -45,7 +50,6 @@ private:
         bool is_early = false;     ///< It has only changes.
         std::optional<LinkId> to;  ///< If that gateway was prompt then.
         Instant retry_at = long_ago;
-        Instant first_sent = never;
     };
 
     [[nodiscard]] bool may_send_more() const;
@@ -60,6 +64,8 @@ private:
     Duration offset_{};  ///< The rows' time of day less the monotonic clock.
     bool is_ending_ = false;
     bool has_gateways_time_ = false;
+    Saver saver_;
+    std::vector<wire::HistoryRow> unsaved_;
     std::deque<wire::HistoryRow> changes_;
     std::deque<wire::HistoryRow> commands_;
     std::deque<wire::HistoryRow> unsent_commands_;
