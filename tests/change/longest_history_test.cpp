@@ -20,7 +20,7 @@ TEST(LongestHistory, ALeaverWaitsWhileEveryOtherGatewayDeclinesItsRows) {
     EXPECT_THAT(std::get<Waiting>(next()).reason, ::testing::HasSubstr("history that only GW-3 keeps"));
     EXPECT_TRUE(std::get<Waiting>(next()).is_for_operator);
     reports["GW-2"].progress.declines_history = false;
-    EXPECT_FALSE(std::get<GatewayStep>(next()).is_listed);
+    EXPECT_EQ(std::get<GatewayStep>(next()).stage, GatewayChange::Stage::released);
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
 // Every stage of a change of gateways, with each kind of fault at each gateway.
 #include "change/changing_gateways.hpp"
-#include "support/known_issue.hpp"
 
 namespace punctual::change {
 namespace {
@@ -27,8 +26,8 @@ struct Place {
     }
 };
 
-const std::array<Place, 12>& places() {
-    static const std::array<Place, 12> all{{
+const std::array<Place, 14>& places() {
+    static const std::array<Place, 14> all{{
         {"AFourthCatchesUp", {0, 1, 2}, {0, 1, 2, fourth}, fourth, Stage::catching_up},
         {"AFourthJoins", {0, 1, 2}, {0, 1, 2, fourth}, fourth, Stage::joining},
         {"AFourthIsIn", {0, 1, 2}, {0, 1, 2, fourth}, fourth, std::nullopt},
@@ -37,9 +36,11 @@ const std::array<Place, 12>& places() {
         {"AThirdIsIn", {0, 1}, {0, 1, fourth}, fourth, std::nullopt},
         {"OneOfFourLeaves", {0, 1, 2, fourth}, {1, 2, fourth}, 0, Stage::leaving},
         {"OneOfFourRetires", {0, 1, 2, fourth}, {1, 2, fourth}, 0, Stage::retiring},
+        {"OneOfFourIsReleased", {0, 1, 2, fourth}, {1, 2, fourth}, 0, Stage::released},
         {"OneOfFourIsOut", {0, 1, 2, fourth}, {1, 2, fourth}, 0, std::nullopt},
         {"OneOfThreeLeaves", {0, 1, 2}, {1, 2}, 0, Stage::leaving},
         {"OneOfThreeRetires", {0, 1, 2}, {1, 2}, 0, Stage::retiring},
+        {"OneOfThreeIsReleased", {0, 1, 2}, {1, 2}, 0, Stage::released},
         {"OneOfThreeIsOut", {0, 1, 2}, {1, 2}, 0, std::nullopt},
     }};
     return all;
@@ -56,16 +57,11 @@ struct Case {
     bool undoes = false;  ///< What the operator then wants of the change.
 
     [[nodiscard]] bool is_for_good() const { return fault <= Fault::disk_fails; }
-    /// A newcomer's disk counts only once it is a full member, and a leaver's until it is off the lists.
+    /// A newcomer's disk counts only once it is a full member, and a leaver's until it is released.
     [[nodiscard]] bool leaves_two_members() const {
         const Place& at = places().at(place);
-        return fault == Fault::all_restart || victim == at.changing || (at.stage ? at.from : at.to).size() > 2;
-    }
-    /// To the others, it might have been cut off with the leaver, and have gone on storing rows on those two disks.
-    [[nodiscard]] bool warns_of_a_loss() const {
-        const Place& at = places().at(place);
-        return fault == Fault::dies_before_saving && !at.stage && at.to.size() < at.from.size() &&
-               victim != at.changing && !undoes;
+        return fault == Fault::all_restart || victim == at.changing ||
+               (at.stage && at.stage != Stage::released ? at.from : at.to).size() > 2;
     }
     /// A gateway that is dead for good loses its row.
     [[nodiscard]] DeviceIndexes wanted() const {
@@ -80,7 +76,7 @@ struct Case {
 };
 
 /// The faults hit the gateway that changes and one other, or with PUNCTUAL_EVERY_GATEWAY set, each of them.
-std::vector<Case> all_cases(bool warning) {
+std::vector<Case> all_cases() {
     const bool every_gateway = std::getenv("PUNCTUAL_EVERY_GATEWAY") != nullptr;
     std::vector<Case> cases;
     for (std::size_t place = 0; place < places().size(); ++place) {
@@ -94,8 +90,7 @@ std::vector<Case> all_cases(bool warning) {
                 const bool repeats = each.fault == Fault::all_restart
                                          ? victim != 1
                                          : victim == at.changing && each.is_for_good() && each.undoes;
-                if (each.warns_of_a_loss() == warning && !needs_a_machine && !repeats && each.wanted().size() >= 2)
-                    cases.push_back(each);
+                if (!needs_a_machine && !repeats && each.wanted().size() >= 2) cases.push_back(each);
             }
         }
     }
@@ -172,16 +167,7 @@ TEST_P(StagesAndFaults, TwoSoundGatewaysDeliverAndTheChangeEnds) {
     expect_finished_with(GetParam().wanted());
 }
 
-class LastStep : public StagesAndFaults {};
-
-TEST_P(LastStep, KnownIssueAGatewayThatDiesAsAnotherGoesOffTheListsLeavesALossOnRecord) {
-    ASSERT_NO_FATAL_FAILURE(play());
-    expect_known_issue(losses_when_finished_with(GetParam().wanted()),
-                       {.right = testing::Eq(0U), .at_worst = testing::Le(1U)});
-}
-
-INSTANTIATE_TEST_SUITE_P(All, StagesAndFaults, testing::ValuesIn(all_cases(false)), testing::PrintToStringParamName());
-INSTANTIATE_TEST_SUITE_P(All, LastStep, testing::ValuesIn(all_cases(true)), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(All, StagesAndFaults, testing::ValuesIn(all_cases()), testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace punctual::change

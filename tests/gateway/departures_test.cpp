@@ -3,6 +3,7 @@
 
 #include "gateway/lost_disks.hpp"
 #include "punctual/core/lineage.hpp"
+#include "punctual/core/membership.hpp"
 #include "punctual/gateway/stored_format.hpp"
 #include "support/known_issue.hpp"
 
@@ -276,33 +277,81 @@ TEST(Departures, ThatNewMachinesLearnOfLateAreStillALoss) {
     EXPECT_FALSE(answer.whole);
 }
 
-/// GW-3 retires and is taken off the lists, as by `apply`. GW-2 loses its disk just then.
-bool is_whole_after_a_handover(bool third_gets_the_lists) {
-    Cluster cluster(4);
-    const auto announce = [&] {
+/// GW-3 retires, as by `apply`.
+struct Handover : ::testing::Test {
+    Handover() {
+        step_to(GatewayChange::Stage::retiring);
+        cluster.run_with_readings(5s, 10ms);
+    }
+    void step_to(GatewayChange::Stage stage) {
+        cluster.directory.membership = {cluster.directory.membership.steps + 1, GatewayChange{"GW-3", stage}};
+        ++cluster.directory.version;
         cluster.act(0, [&](WiredSide& side, Instant now) { side.follow(now, cluster.directory); });
-    };
-    cluster.directory.membership = {2, GatewayChange{"GW-3", GatewayChange::Stage::retiring}};
-    ++cluster.directory.version;
-    announce();
-    cluster.run_with_readings(5s, 10ms);
-    if (!third_gets_the_lists) cluster.power_off(2);
-    cluster.directory.membership = {3};
-    cluster.remove(3);
-    announce();
-    cluster.run_for(20ms);
-    replace_machine(cluster, 2, Provisioned::later);
-    cluster.run_for(3s);
-    cluster.start(2);
-    cluster.run_for(10s);
-    return called_whole(cluster);
+    }
+    void release() {
+        step_to(GatewayChange::Stage::released);
+        cluster.run_with_readings(5s, 10ms);
+    }
+    /// GW-3 is taken off the lists, and GW-2 loses its disk just then.
+    Answer after_the_last_step() {
+        cluster.directory.membership = {cluster.directory.membership.steps + 1};
+        cluster.remove(3);
+        cluster.run_for(20ms);
+        replace_machine(cluster, 2, Provisioned::later);
+        cluster.run_for(3s);
+        cluster.start(2);
+        cluster.partition({3});
+        cluster.run_for(10s);
+        return ask_all(cluster);
+    }
+    void cut_off_with_the_leaver() {
+        cluster.partition({2, 3, cluster.client()});
+        cluster.run_with_readings(2s, 10ms);
+    }
+    bool has_all(const Answer& answer) const {
+        return std::ranges::all_of(cluster.handovers,
+                                   [&](const auto& each) { return answer.serials.contains(each.arrival.serial); });
+    }
+
+    Cluster cluster{4};
+};
+
+TEST_F(Handover, MakesADiskThatIsLostJustAfterItNoLoss) {
+    release();
+    EXPECT_TRUE(after_the_last_step().whole);
 }
 
-TEST(Handover, MakesADiskThatIsLostJustAfterItNoLoss) { EXPECT_TRUE(is_whole_after_a_handover(true)); }
+TEST_F(Handover, LeavesNoLossIfThatDiskDiesBeforeItHasTheLists) {
+    release();
+    cluster.power_off(2);
+    EXPECT_TRUE(after_the_last_step().whole);
+}
 
-// It may have gone on beside the leaver. The warning is needed for as long as a leaver's disk is a last resort.
-TEST(Handover, KnownIssueLeavesALossIfThatDiskDiesBeforeItHasTheLists) {
-    expect_known_issue(is_whole_after_a_handover(false), {.right = true, .at_worst = false});
+TEST_F(Handover, LeavesNoRowWithAGatewayThatIsCutOffWithTheLeaver) {
+    release();
+    cut_off_with_the_leaver();
+    const Answer answer = after_the_last_step();
+    EXPECT_TRUE(has_all(answer));
+    EXPECT_TRUE(answer.whole);
+}
+
+TEST_F(Handover, ThatSuchAGatewayNeverHeardOfIsALoss) {
+    cut_off_with_the_leaver();
+    step_to(GatewayChange::Stage::released);
+    cluster.run_for(2500ms);
+    const Answer answer = after_the_last_step();
+    ASSERT_FALSE(has_all(answer));
+    EXPECT_FALSE(answer.whole);
+}
+
+TEST_F(Handover, GivesClientsOnlyStagesThatReleasedOnesCanRead) {
+    release();
+    std::optional<wire::DirectoryUpdate> last;
+    for (const auto& [gateway, message] : cluster.received) {
+        if (const auto* update = std::get_if<wire::DirectoryUpdate>(&message)) last = *update;
+    }
+    EXPECT_TRUE(is_at_stage(last.value().directory, GatewayChange::Stage::retiring));
+    EXPECT_EQ(last.value().in_full().directory.membership, cluster.directory.membership);
 }
 
 /// GW-0 and GW-2 are stopped. GW-1 dies later, and is taken off the lists. Both tests leave the same two folders.

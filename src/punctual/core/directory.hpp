@@ -113,6 +113,7 @@ struct GatewayChange {
         joining,      ///< A majority must be one both with it and without it.
         leaving,      ///< The same, while its devices move to other gateways.
         retiring,     ///< It has no vote, and the others copy what it holds.
+        released,     ///< The same, and its disk is no longer even a last resort.
     };
 
     std::string gateway;

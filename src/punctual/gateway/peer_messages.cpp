@@ -47,7 +47,7 @@ bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, w
     if ((ring.find(peer) == nullptr || directory.clashes_with(peer)) && !about_directory) return true;
 
     if (const auto* saved = std::get_if<wire::DirectorySaved>(&message))
-        stores.on_peers_lists(peer, saved->stamp.version);
+        ring.on_saved_lists(peer, saved->stamp.version);
     std::visit(Overloaded{
                    [&](const wire::Batch& batch) { log.append(batch, BatchLog::Source::peer); },
                    [&](const wire::Synced& synced) { replicator.on_synced(now, synced.id, peer); },

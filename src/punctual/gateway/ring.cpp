@@ -21,6 +21,7 @@ std::uint16_t distance(Address from, Address to) { return static_cast<std::uint1
 bool Ring::Member::answers(Instant now) const { return answered && now - *answered <= silence; }
 
 void Ring::set_directory(const Directory& directory) {
+    lists_version_ = directory.version;
     quorum_ = Quorum(directory);
     changing_ = changing_gateway(directory);
     stage_.reset();
@@ -70,6 +71,12 @@ void Ring::on_pong(Instant now, Address from, const wire::Pong& pong) {
         member.lost_at.reset();
         member.pong = pong;
         member.round_trip = now - pong.ping_sent_at;
+    }
+}
+
+void Ring::on_saved_lists(Address from, std::uint64_t version) {
+    for (Member& member : others_) {
+        if (member.address == from) member.saved_lists = version;
     }
 }
 

@@ -29,7 +29,8 @@ public:
         wire::Pong pong;
         std::optional<Duration> round_trip;  ///< Of that pong, if one has ever come.
         Instant of_interest_until = Instant::min();
-        bool is_new = false;  ///< It is still catching up after being added, so no row depends on its disk.
+        std::uint64_t saved_lists = 0;  ///< The version that it last said it has on its disk.
+        bool is_new = false;            ///< It is still catching up after being added, so no row depends on its disk.
 
         [[nodiscard]] bool answers(Instant now) const;
         [[nodiscard]] bool works(Instant now) const { return answers(now) && pong.disk != wire::DiskHealth::failed; }
@@ -44,6 +45,7 @@ public:
     void on_link_up(Instant now, LinkId link, Address address);
     void on_link_down(Instant now, LinkId link);
     void on_pong(Instant now, Address from, const wire::Pong& pong);
+    void on_saved_lists(Address from, std::uint64_t version);
     /// Pings the gateways that this one copies to, and those that should hold what it holds.
     void watch(Instant now, const Holdings& held);
     /// Lets a retiring gateway's disk count for as long as fewer than two others work.
@@ -75,6 +77,10 @@ public:
     /// the lists or not enrolled never is, nor is a newcomer's. A leaver's is while it has a vote, and as a last resort
     /// while it retires.
     [[nodiscard]] bool counts(Address gateway) const;
+    /// A leaver has been released, but this peer may not know that yet, and still count its disk.
+    [[nodiscard]] bool may_count_released(const Member& peer) const {
+        return stage_ == GatewayChange::Stage::released && peer.saved_lists < lists_version_;
+    }
     [[nodiscard]] const Member* find(Address address) const;
     [[nodiscard]] std::string name_of(Address address) const;
     /// The other working gateways that should hold `origin`'s batches: its home, and past that enough to make two.
@@ -92,6 +98,7 @@ private:
     Outlet<wire::ToPeer>& outlet_;
     std::vector<Member> others_;
     std::vector<Address> unenrolled_;
+    std::uint64_t lists_version_ = 0;
     Quorum quorum_;
     bool is_listed_ = false;
     std::optional<Address> changing_;

@@ -143,24 +143,23 @@ void StoreTracker::set_directory(const Directory& directory, bool was_level) {
     steps_ = directory.membership.steps;
 }
 
+// No row rests on a released gateway's disk once the others have all of each other's, which `apply` waits for. So it
+// leaves nobody copies to make, not even a gateway that never hears of the last step.
 void StoreTracker::follow_leaver(const Directory& directory, bool was_level) {
-    if (was_level && retiring_ && !is_listed(*retiring_) && directory.membership.steps == steps_ + 1) {
-        handover_.begin(kept_.table, *retiring_, lists_version_);
-        for (const StoreId id : retire_unlisted(kept_.table)) gone_dates_.on_gone(id, now_);
-        on_peers_lists(address_, lists_version_);
+    const bool is_last_step = released_ && !is_listed(*released_) && directory.membership.steps == steps_ + 1;
+    if (is_last_step && was_level && std::ranges::none_of(kept_.table.stores, is_open)) {
+        for (const StoreId id : retire_unlisted(kept_.table)) {
+            gone_dates_.on_gone(id, now_);
+            const StoreRecord* store = find_store(kept_.table, id);
+            if (store->address != released_ || !store->gone) continue;
+            GoneStore news{store->gone->span};
+            for (const StoreRecord& other : kept_.table.stores) {
+                if (!other.gone) news.copied.push_back(other.id);
+            }
+            merge(kept_.table, id, news);
+        }
     }
-    retiring_ = is_at_stage(directory, GatewayChange::Stage::retiring) ? changing_gateway(directory) : std::nullopt;
-}
-
-void StoreTracker::on_peers_lists(Address peer, std::uint64_t version) {
-    handover_.on_lists(peer, version);
-    review_handover();
-}
-
-void StoreTracker::review_handover() {
-    const auto works = [this](const Ring::Member& peer) { return peer.works(now_); };
-    if (log_.error() || !is_listed(address_) || !std::ranges::all_of(ring_.others(), works)) handover_.end();
-    handover_.review(kept_.table);
+    released_ = is_at_stage(directory, GatewayChange::Stage::released) ? changing_gateway(directory) : std::nullopt;
 }
 
 // A newcomer's disk counts for no row, so it takes none away. More steps than these may have made it a member between.
@@ -493,7 +492,6 @@ void StoreTracker::review() {
     follow_clock();
     comeback_.review();
     review_enrolment();
-    review_handover();
     if (!heard_.empty()) {
         for (const StoreId id : retire_unmet(kept_.table)) gone_dates_.on_gone(id, now_);
         if (kept_.catching_up) finish_catching_up();

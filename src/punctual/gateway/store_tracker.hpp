@@ -9,7 +9,6 @@
 #include "punctual/gateway/comeback.hpp"
 #include "punctual/gateway/enrolment.hpp"
 #include "punctual/gateway/gone_dates.hpp"
-#include "punctual/gateway/handover.hpp"
 #include "punctual/gateway/plant_clock.hpp"
 #include "punctual/gateway/ring.hpp"
 #include "punctual/gateway/second_copies.hpp"
@@ -44,7 +43,6 @@ public:
 
     /// `was_level` is whether this disk had all that the gateways which stay had offered under the last lists.
     void set_directory(const Directory& directory, bool was_level = false);
-    void on_peers_lists(Address peer, std::uint64_t version);
     void tick(Instant now);
     /// Its last life has itself started this one, so the disk can't have gone back. Call it before any offer.
     void take_over();
@@ -135,7 +133,6 @@ private:
     std::vector<StoreId> retire_unmet(StoreTable& table) const;
     void follow_newcomer(const Directory& directory);
     void follow_leaver(const Directory& directory, bool was_level);
-    void review_handover();
     void review_enrolment();
     void follow_clock();
     void inherit_trims();
@@ -162,7 +159,7 @@ private:
     Address address_;
     std::string name_;
     std::optional<Address> newcomer_;  ///< The gateway that is catching up after being added.
-    std::optional<Address> retiring_;
+    std::optional<Address> released_;
     std::uint32_t steps_ = 0;  ///< Of the last lists.
     std::vector<Address> listed_;
     std::map<Address, std::string> names_;  ///< Of the gateways that are listed, or have been.
@@ -175,7 +172,6 @@ private:
     GoneDates gone_dates_;
     Comeback comeback_;
     Enrolment enrolment_;
-    Handover handover_;
 
     Kept kept_;
     Buffer note_;  ///< `kept_`, as it was last given to the log.

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "punctual/core/membership.hpp"
 #include "punctual/core/status_timing.hpp"
 #include "punctual/gateway/wired_parts.hpp"
 
@@ -85,9 +86,14 @@ void WiredSide::Parts::advance(Instant now) {
 void WiredSide::Parts::review_change(Instant now) {
     const bool own_disk_works = log.health_as_keeper(now) != wire::DiskHealth::failed;
     ring.review_last_resort(now, own_disk_works);
-    // While a gateway is away, the others may put new rows on the leaver's disk. Having been level proves nothing then.
-    const auto is_away = [&](const Ring::Member& peer) { return !peer.works(now) && !ring.is_changing(peer.address); };
-    if (!own_disk_works || std::ranges::any_of(ring.others(), is_away)) repair.on_directory();
+    // Having been level proves nothing while new rows may rest on the leaver's disk. Until it is released, they may
+    // whenever a gateway is away.
+    const bool is_released = is_at_stage(directory.directory(), GatewayChange::Stage::released);
+    const auto leaves_doubt = [&](const Ring::Member& peer) {
+        if (!peer.works(now) && ring.is_changing(peer.address)) return false;
+        return is_released ? ring.may_count_released(peer) : !peer.works(now);
+    };
+    if (!own_disk_works || std::ranges::any_of(ring.others(), leaves_doubt)) repair.on_directory();
 }
 
 void WiredSide::Parts::tick(Instant now) {
@@ -190,7 +196,10 @@ void WiredSide::Parts::report(Instant now, const std::string& not_ready) {
 
 void WiredSide::Parts::on_synced(Instant now, const BatchId& batch, BatchLog::Source source) {
     if (source == BatchLog::Source::own) replicator.on_synced(now, batch, config.address);
-    if (source == BatchLog::Source::peer) ring.send(batch.stream.origin, wire::Synced{batch});
+    const Ring::Member* origin = source == BatchLog::Source::peer ? ring.find(batch.stream.origin) : nullptr;
+    // Such a leaver would take its own disk for the second.
+    if (origin == nullptr || (ring.is_changing(origin->address) && ring.may_count_released(*origin))) return;
+    ring.send(*origin, wire::Synced{batch});
 }
 
 void WiredSide::Parts::on_safe(Instant now, const std::vector<Arrival>& arrivals,

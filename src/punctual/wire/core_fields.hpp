@@ -129,7 +129,7 @@ struct Fields<Past> {
 };
 
 template <>
-inline constexpr GatewayChange::Stage last_value<GatewayChange::Stage> = GatewayChange::Stage::retiring;
+inline constexpr GatewayChange::Stage last_value<GatewayChange::Stage> = GatewayChange::Stage::released;
 
 template <>
 struct Fields<GatewayChange> {

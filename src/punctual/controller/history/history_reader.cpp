@@ -107,7 +107,7 @@ void HistoryReader::poll(Instant now) {
 
 bool HistoryReader::is_needed(Address gateway) const {
     return directory_.devices.empty() || gateways_.quorum().has_vote(gateway) ||
-           (is_at_stage(directory_, GatewayChange::Stage::retiring) && changing_gateway(directory_) == gateway);
+           (!is_at_stage(directory_, GatewayChange::Stage::catching_up) && changing_gateway(directory_) == gateway);
 }
 
 const HistoryReader::Lag* HistoryReader::lag_of(const GatewayLink& link) const {
