@@ -127,6 +127,7 @@ void Cluster::start(std::size_t gateway) {
     config.first_start = node.life == 0;
     config.folder = node.folder;
     config.plant_has_run = node.plant_has_run;
+    config.is_drill = node.is_drill;
     config.life = node.life = random_.bits();
     config.boot_count = node.boots++;
     node.epoch.reset();

@@ -65,6 +65,7 @@ public:
         std::uint64_t life = 0;
         wire::Folder folder = wire::Folder::own;
         bool plant_has_run = false;  ///< As its folder says.
+        bool is_drill = false;
         Duration clock_offset{};
         Duration clock_step{};
         Instant wakeup_at = never;

@@ -1,6 +1,5 @@
 // Clients whose folders remember the stores.
 #include "gateway/lost_disks.hpp"
-#include "support/known_issue.hpp"
 
 namespace punctual::testing {
 namespace {
@@ -77,11 +76,12 @@ TEST_F(ClientsFolder, AddsNothingToALossThatIsOnRecord) {
 
 /// The client has been served by copies of both gateways' folders, while the originals were off.
 struct AfterCopiesHaveRun : ClientsFolder {
-    AfterCopiesHaveRun() {
+    void run_copies(bool is_drill) {
         stop();
         for (const std::size_t gateway : {0, 1}) {
             originals.push_back({cluster[gateway].disk, cluster[gateway].boots});
             cluster[gateway].folder = wire::Folder::copied;
+            cluster[gateway].is_drill = is_drill;
         }
         start();
         on_copies = cluster.utc() - 3s;
@@ -90,6 +90,7 @@ struct AfterCopiesHaveRun : ClientsFolder {
         for (const std::size_t gateway : {0, 1}) {
             restore(cluster, gateway, originals.at(gateway));
             cluster[gateway].folder = wire::Folder::own;
+            cluster[gateway].is_drill = false;
         }
         cluster.restart_client();
         cluster.received.clear();
@@ -108,6 +109,7 @@ struct AfterCopiesHaveRun : ClientsFolder {
 
 // The plant had moved to the copies for good, and is then put back on its old machines.
 TEST_F(AfterCopiesHaveRun, ARollbackToTheOriginalsLosesJustThatTime) {
+    run_copies(false);
     cluster.run_with_readings(1min, 1s);
     start_the_originals();
     EXPECT_EQ(loss_at(before), "");
@@ -115,12 +117,12 @@ TEST_F(AfterCopiesHaveRun, ARollbackToTheOriginalsLosesJustThatTime) {
     EXPECT_TRUE(spends_budgets);
 }
 
-// A fix needs a way to call the copies' run a drill, which this test will then have to use.
-TEST_F(AfterCopiesHaveRun, KnownIssueADrillCountsAsALossOfTheRealPlant) {
+TEST_F(AfterCopiesHaveRun, ADrillCostsTheRealPlantNothing) {
+    run_copies(true);
     start_the_originals();
     EXPECT_EQ(loss_at(before), "");
-    expect_known_issue(loss_at(on_copies).empty(), {.right = true, .at_worst = false});
-    expect_known_issue(spends_budgets, {.right = false, .at_worst = true});
+    EXPECT_EQ(loss_at(on_copies), "");
+    EXPECT_FALSE(spends_budgets);
 }
 
 }  // namespace

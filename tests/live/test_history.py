@@ -84,6 +84,21 @@ class History(ServingTest):
         ask = [os.environ["PUNCTUAL"], "history"]
         eventually(lambda: "may have been only on" in subprocess.run(ask, capture_output=True, text=True).stderr)
 
+    def test_a_client_that_has_seen_a_drill_is_no_witness_against_the_real_plant(self) -> None:
+        copy = self.scratch / "copy"
+        access = "--access", self.state / "clients/operator"
+        run = self.run_plant()
+        eventually(self.readings)
+        self.finish(run, interrupt=True)
+        shutil.copytree(self.state, copy, ignore=shutil.ignore_patterns("*.sock"))
+        (copy / "drill").touch()
+        run = self.start("run", self.plant, "--state", copy)
+        eventually(lambda: self.readings(*access))
+        self.finish(run, interrupt=True)
+        self.run_plant()
+        eventually(self.readings)
+        self.punctual("history")
+
     def test_the_marks_of_a_controller_that_is_killed_while_cut_off_are_stored_by_the_next(self) -> None:
         run = self.run_plant()
         controller = self.start_controller()

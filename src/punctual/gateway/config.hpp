@@ -31,6 +31,8 @@ struct GatewayConfig {
     bool first_start = false;
     /// The plant had run before this gateway's folder was made, so a blank store does not found it.
     bool plant_has_run = false;
+    /// The operator has said that this is a copy on trial. Nobody is made a witness of its store.
+    bool is_drill = false;
     /// Whether its folder can be trusted to name every client that it knew to be revoked.
     wire::Folder folder = wire::Folder::own;
     /// What the boot counter read before this start.

@@ -58,6 +58,7 @@ StoreTracker::StoreTracker(Instant now, const GatewayConfig& config, const Direc
       ring_(neighbours.ring),
       clock_(neighbours.clock),
       address_(config.address),
+      is_drill_(config.is_drill),
       ids_(config.life),
       started_at_(now),
       now_(now),
@@ -183,21 +184,24 @@ void StoreTracker::take_over() {
 
 void StoreTracker::tick(Instant now) {
     now_ = now;
-    if (!mark() && log_.has_saved(stores_note) && (start_saved_ || marks_.saved())) {
+    if (!synced_mark() && log_.has_saved(stores_note) && (start_saved_ || marks_.saved())) {
         start_saved_ = has_news_ = true;
         table_before_id_.reset();
     }
-    if (const auto own = mark()) log_.set_witness(to_note(*own));
-    if (mark() && log_.has_saved(stores_note)) enrolment_.on_saved(kept_.table, listed_);
+    if (const auto own = synced_mark()) log_.set_witness(to_note(*own));
+    if (synced_mark() && log_.has_saved(stores_note)) enrolment_.on_saved(kept_.table, listed_);
     review();
 }
 
-std::optional<wire::StoreMark> StoreTracker::mark() const {
+std::optional<wire::StoreMark> StoreTracker::mark() const { return is_drill_ ? std::nullopt : synced_mark(); }
+
+std::optional<wire::StoreMark> StoreTracker::synced_mark() const {
     if (!start_saved_ || table_before_id_) return std::nullopt;
     return marks_.own(kept_.id, address_);
 }
 
 std::vector<wire::StoreMark> StoreTracker::peers_marks(Instant now) const {
+    if (is_drill_) return {};
     std::vector<wire::StoreMark> marks;
     for (const auto& [peer, mark] : marks_.witnessed()) {
         if (const Ring::Member* member = ring_.find(peer); member != nullptr && member->works(now))
@@ -295,7 +299,7 @@ void StoreTracker::note_last_seen(const wire::StoreMark& mark) {
 void StoreTracker::describe(Address peer, wire::Offer& offer) const {
     offer.stores = table_before_id_.value_or(kept_.table);
     offer.enrolled = enrolled_;
-    offer.mark = mark();
+    offer.mark = synced_mark();
     if (const auto seen = marks_.witnessed().find(peer); seen != marks_.witnessed().end())
         offer.receivers_mark = seen->second;
     if (const auto heard = heard_.find(peer); heard != heard_.end()) offer.checked_mark = heard->second.checked;

@@ -54,7 +54,7 @@ public:
     /// if an earlier store is found at this address.
     [[nodiscard]] bool born_whole() const { return kept_.born_whole; }
     [[nodiscard]] const StoreTable& table() const { return kept_.table; }
-    /// Nothing until the id and this start are synced.
+    /// For a witness. A drill gives out neither this nor its peers' marks.
     [[nodiscard]] std::optional<wire::StoreMark> mark() const;
     /// The last that it has seen of each peer that works.
     [[nodiscard]] std::vector<wire::StoreMark> peers_marks(Instant now) const;
@@ -143,6 +143,8 @@ private:
     /// Draws the conclusions of any change, and saves them.
     void review();
 
+    /// Nothing until the id and this start are synced.
+    [[nodiscard]] std::optional<wire::StoreMark> synced_mark() const;
     [[nodiscard]] bool is_listed(Address gateway) const;
     /// The listed gateways but for a newcomer, on whose disk no row depends.
     [[nodiscard]] std::vector<Address> holders() const;
@@ -157,6 +159,7 @@ private:
     Ring& ring_;
     const PlantClock& clock_;
     Address address_;
+    bool is_drill_;
     std::string name_;
     std::optional<Address> newcomer_;  ///< The gateway that is catching up after being added.
     std::optional<Address> released_;

@@ -99,6 +99,7 @@ GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const
                {.directory = std::make_shared<const Directory>(setup.directory),
                 .life = host::random_value<std::uint64_t>(),
                 .plant_has_run = fs::exists(folder_ / founded_file),
+                .is_drill = fs::is_regular_file(folder_ / drill_file) || is_drill({folder_ / "../.."}),
                 .folder = marked_.folder,
                 .clock_ppm = host::drift_allowance_ppm(setup.hardware.clock_ppm),
                 .retention = settings.retention},

@@ -41,12 +41,19 @@ struct StateFolder {
 inline constexpr std::string_view numbering_file = "numbering.json";
 /// Within the state folder and each gateway's, once the plant is known to have run. A blank disk is then a lost one.
 inline constexpr std::string_view founded_file = "founded";
+/// The operator puts it in a copy of the state folder or of a gateway's that is only being tried out.
+inline constexpr std::string_view drill_file = "drill";
 /// Within the air's folder.
 inline constexpr std::string_view air_socket_file = "air.sock";
 /// Within a gateway's folder. The last is in the state folder too.
 inline constexpr std::string_view gateway_setup_file = "gateway.setup";
 inline constexpr std::string_view disk_folder = "disk";
 inline constexpr std::string_view revoked_file = "revoked.txt";
+
+inline bool is_drill(const StateFolder& state) {
+    std::error_code unreadable;
+    return exists(state.root / drill_file, unreadable) && exists(state.root / numbering_file, unreadable);
+}
 
 /// $XDG_STATE_HOME/punctual, or its default. Nothing for a user without a home.
 std::optional<Path> state_home();
