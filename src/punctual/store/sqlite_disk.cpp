@@ -78,6 +78,11 @@ net::Descriptor take_folder(const fs::path& folder) {
     net::sync_folder_of(canonical(folder));
     net::Descriptor lock = net::open_file(folder, O_RDONLY | O_DIRECTORY);
     if (!net::try_lock(lock)) throw std::runtime_error(fmt::format("{} is in use by another gateway", folder.string()));
+    // A store that has just been copied here may be only in memory, and commits sync nothing but its log.
+    if (exists(file_in(folder))) {
+        const net::Descriptor store = net::open_file(file_in(folder), O_RDONLY);
+        net::require_success(fdatasync(store.number()) == 0, file_in(folder).native());
+    }
     return lock;
 }
 
