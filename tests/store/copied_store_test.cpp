@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "punctual/store/sqlite_disk.hpp"
 #include "store/running_log.hpp"
 #include "support/scratch_folder.hpp"
 
@@ -18,7 +19,7 @@ extern "C" int fdatasync(int fildes) {
     return static_cast<int>(syscall(SYS_fdatasync, fildes));
 }
 
-namespace punctual::testing {
+namespace punctual {
 namespace {
 
 TEST(CopiedStore, IsSyncedBeforeItTakesARow) {
@@ -33,4 +34,4 @@ TEST(CopiedStore, IsSyncedBeforeItTakesARow) {
 }
 
 }  // namespace
-}  // namespace punctual::testing
+}  // namespace punctual

@@ -129,13 +129,14 @@ NextStep Judge::go_on(const GatewayChange& change) {
         return await_empty_cell(gateway).value_or(GatewayStep{gateway, retiring});
     }
     if (stays) return give_vote(gateway);
-    if (stage == retiring) {
+    if (stage == retiring || stage == released) {
         if (auto waiting = await_all(&ChangeProgress::has_copies, "to copy the history of " + gateway)) return *waiting;
         if (auto waiting = await_room(gateway)) return *waiting;
         // If a store has been lost meanwhile, the leaver must first say that its rows have their second copies.
         const auto waiting = await_all(&ChangeProgress::caught_up, "to catch up with the history");
         if (waiting && !is_dead(gateway)) return *waiting;
     }
+    if (stage == retiring) return GatewayStep{gateway, released};
     return GatewayStep{.gateway = gateway, .is_listed = false};
 }
 
@@ -235,7 +236,7 @@ Membership after(const GatewayStep& step, const Directory& in_force, const std::
 std::string in_words(const GatewayStep& step) {
     if (!step.stage) return step.gateway + (step.is_listed ? " is a full member" : " is off the lists");
     constexpr std::array words{"is listed, and has no vote until it has caught up", "has caught up, and gets its vote",
-                               "hands over its devices and its vote", "hands over its history"};
+                               "hands over its devices and its vote", "hands over its history", "takes no more rows"};
     return fmt::format("{} {}", step.gateway, words.at(number(*step.stage)));
 }
 

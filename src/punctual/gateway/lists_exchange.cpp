@@ -137,7 +137,7 @@ void ListsExchange::advance(Instant now) {
     const Instant current_to = gateway_.quorum.current_to(now);
     if (gateway_.directory.follow_folder(current_to)) gateway_.on_change(now);
     if (!proposal_ || current_to < proposal_->since || !gateway_.quorum.majority_answered(proposal_->since)) return;
-    auto [proposed, made_from] = std::exchange(proposal_, std::nullopt)->update;
+    auto [proposed, made_from, only_for_clients] = std::exchange(proposal_, std::nullopt)->update;
     if (made_from != 0 && made_from != gateway_.directory.stamp().version) return;
     // Only `apply` changes gateways or channels. A proposal from before its last change would undo that.
     const Directory& in_force = gateway_.directory.directory();

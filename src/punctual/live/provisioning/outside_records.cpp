@@ -31,7 +31,7 @@ void set_text(const Path& file, const std::string& text) {
 }  // namespace
 
 std::optional<Path> record_to_write(const StateFolder& state, std::string_view kind, std::string_view extension) {
-    return fs::exists(state.root / "drill") ? std::nullopt : outside_copy(state, kind, extension);
+    return fs::exists(state.root / drill_file) ? std::nullopt : outside_copy(state, kind, extension);
 }
 
 std::optional<Path> record_to_read(const StateFolder& state, std::string_view kind, std::string_view extension) {
