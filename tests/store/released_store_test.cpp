@@ -110,7 +110,7 @@ protected:
         for (std::uint16_t peer = 1; peer <= GetParam().peers; ++peer)
             lists.devices.push_back({"GW-" + std::to_string(peer + 1), Address{peer}, Role::gateway});
         Outlet<wire::ToPeer> outlet(*this, running.counters);
-        const Ring ring(address, outlet);
+        Ring ring(address, outlet);
         const PlantClock clock(Instant{}, *this, 100);
         StoreTracker stores(Instant{}, {.address = address, .life = ++life_}, lists, running.notes,
                             {running.log, ring, clock});
