@@ -25,8 +25,8 @@ The lists name at most one changing gateway, and its stage. `change/gateway_step
 force, the gateways wanted and the gateways' reports to the next stage. `apply` keeps no other state, so it can be killed,
 run again or turned round anywhere.
 
-    absent <-> catching up -> joining -> member <-> leaving -> retiring -> absent
-                              joining -> leaving               retiring -> joining
+    absent <-> catching up -> joining -> member <-> leaving -> retiring -> released -> absent
+                              joining -> leaving               retiring, released -> joining
 
 Call the voters without that gateway V, and with it V+. `core/quorum` counts by V while it is catching up or retiring. In
 between, a set must be enough in both V and V+.
@@ -65,8 +65,7 @@ at least, so no reader with older lists can get a whole answer without learning 
 until then. It does while the leaver has a vote. While it retires, it counts only at a gateway that sees fewer than two others work.
 
 The leaver goes once the others have taken all that it and they offered under the new homes. A gateway forgets that it was level whenever it misses a peer, so that
-includes the rows of such a time. If a gateway dies in the moment between that report and the last step, some rows are on one listed disk and the leaver's. The
-table of stores then treats the leaver like any store that is gone, and names the sole holder.
+includes the rows of such a time. Then it is [released](bugs/disk-lost-after-removal-taints-history.md): its disk counts for nothing, and all report once more. In all else that stage is like retiring.
 
 **The mesh** needs no argument, since no promise rests on a plan.
 

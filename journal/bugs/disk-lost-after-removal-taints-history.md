@@ -1,9 +1,9 @@
-# One disk that was lost just after an orderly removal put all history in doubt
+# One disk that was lost at the end of an orderly removal put all history in doubt
 
 **Found by** a tester, a model.
 
 **Cause:** the leaver's store was gone like a lost one, so every other store had to have its rows confirmed again, although `apply` had waited for that.
-**Fix:** `gateway/handover` counts a store as having made its copies as soon as its gateway has the new lists, if every gateway has worked since it was level.
-**Dropped:** taking the leaver's store to have lost nothing. A gateway that is cut off with the leaver before it gets the lists still stores rows on those two disks. To the others that looks like its death, so that case still warns.
-**Cost:** none.
-**Tests:** `Handover.*`.
+**First fix:** a store counted as done once its gateway had the last lists. One that died before still warned, and rightly: it might have been cut off with the leaver, whose disk was a last resort to the end.
+**Fix:** a further stage, `released`, in which that disk counts for nothing. A gateway reports its copies as made only from offers that peers have sent since they saved that stage. The last step then needs nobody's word.
+**Cost:** a removal takes up to 2 s longer. In that time a plant of three has no failure to spare, as after the removal. Clients of 0.3.0 are shown `retiring`, so their proposals are refused meanwhile.
+**Tests:** `Handover.*`, and `StagesAndFaults` with the new stage.
