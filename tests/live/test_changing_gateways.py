@@ -9,7 +9,7 @@ import tomllib
 from datetime import UTC, datetime
 from pathlib import Path
 
-from live_plant import DEVICES, GATEWAYS, ServingTest, children_of, eventually
+from live_plant import DEVICES, FLOWS, GATEWAYS, ServingTest, children_of, eventually
 
 
 class ChangingGateways(ServingTest):
@@ -62,7 +62,20 @@ class ChangingGateways(ServingTest):
         os.kill(children_of(run)["PT-2"], signal.SIGSTOP)
         self.assertRegex(apply.stdout.read(), "(?s)GW-1 is a full member.*GW-1 stays, since 1 of the flows.*PT-2.PV")
         self.assertEqual(apply.wait(), 1)
+
+        # It still does after an `apply` that is killed before it has judged that again.
+        (self.plant / "flows.csv").write_text(FLOWS.replace("PT-1,up,200", "PT-1,up,400"))
+        pipe = self.state / "clients/slow/addresses.toml"
+        pipe.parent.mkdir()
+        os.mkfifo(pipe)
+        apply = self.start("apply", self.plant)
+        with pipe.open("w"):  # `apply` reads it as it writes the edited row.
+            pipe.unlink()
+            apply.kill()
+            apply.wait()
+        eventually(lambda: not (self.state / "apply.rollout").exists())
         self.finish(run, interrupt=True)
+        self.assertIn("GW-1", children_of(self.run_plant()))
 
     def test_a_dead_one_is_replaced_on_machines_of_their_own(self) -> None:
         addresses = self.scratch / "addresses.toml"
