@@ -15,6 +15,7 @@
 #include "punctual/live/provisioning/provision.hpp"
 #include "punctual/live/provisioning/renewal_record.hpp"
 #include "punctual/live/provisioning/revoked_list.hpp"
+#include "punctual/live/provisioning/started_settings.hpp"
 #include "punctual/mesh/frame/message_key.hpp"
 #include "support/known_issue.hpp"
 #include "support/scratch_folder.hpp"
@@ -196,6 +197,16 @@ TEST_F(RestoredState, OnAnotherMachineGivesNoFlowTheKeyOfAnotherOfItsDevice) {
     const auto second = add_flow("PV-1003.A");
     ASSERT_EQ(second.first, first.first);
     EXPECT_NE(second.second, first.second);
+}
+
+using EditedSettings = RestoredState;
+
+TEST_F(EditedSettings, ThatARunningPlantWasProvisionedWithWaitForItsNextStart) {
+    const Path folder = Path(PUNCTUAL_SOURCE_DIR) / "plants/pilot";
+    note_settings(state, folder, {"radio.noise_dbm=-90"}, 0s);
+    note_settings(state, folder, {}, 1h);
+    EXPECT_THAT(edited_settings(state, folder, plant, 1h), testing::ElementsAre(HasSubstr("radio.noise_dbm")));
+    EXPECT_THAT(edited_settings(state, folder, plant, 1us), testing::IsEmpty());
 }
 
 class RevokedDevice : public RestoredState {};

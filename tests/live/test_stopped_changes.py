@@ -2,8 +2,7 @@
 import os
 from pathlib import Path
 
-from known_issue import equal_to, expect_known_issue
-from live_plant import DEVICES, FLOWS, eventually
+from live_plant import DEVICES, FLOWS, GATEWAYS, eventually
 from spread_plant import SpreadTest
 
 
@@ -55,13 +54,19 @@ class StoppedChanges(SpreadTest):
         self.run_plant()
         self.assertIn("500 -> 2", self.punctual("apply", self.plant, "--dry-run"))
 
-    def test_known_issue_a_setting_still_needs_a_restart_after_provision(self) -> None:
+    def test_a_setting_still_needs_a_restart_after_provision(self) -> None:
         self.spread()
         (self.plant / "plant.toml").write_text('name = "small"\n[radio]\nnoise_dbm = -90\n')
         self.assertIn("needs_restart", self.attempt("apply", self.plant)[0])
+        for _ in range(2):
+            self.punctual("provision", self.plant, "--addresses=addresses.toml", "--state=state")
+            self.assertIn("needs_restart", self.attempt("apply", self.plant)[0])
+        self.stop_gateways(*GATEWAYS)
         self.punctual("provision", self.plant, "--addresses=addresses.toml", "--state=state")
-        [done] = self.attempt("apply", self.plant)
-        expect_known_issue("needs_restart" in done, right=equal_to(True), at_worst=equal_to(False))
+        for name in GATEWAYS:
+            self.start_gateway(name)
+        eventually(self.readings)
+        self.assertNotIn("needs_restart", self.attempt("apply", self.plant)[0])
 
     def test_an_old_client_finds_a_gateway_that_a_start_has_added(self) -> None:
         self.finish(self.run_plant(), interrupt=True)

@@ -138,6 +138,7 @@ Change::Change(net::Loop& loop, live::StateFolder state, net::Credential command
     administrator_.follow(trial_.directory());
     const live::GatewayLists lists = administrator_.read(trial_.directory());
     in_force_ = running_ = lists.directory();
+    running_for_ = lists.running_for();
     const bool recalls_leaver =
         recall(running_, gateway_names(loaded_.directory), administrator_.reports()).has_value();
     if (!dry_run || lists.empty()) require_majority(lists, trial_.directory(), recalls_leaver);

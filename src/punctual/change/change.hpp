@@ -49,6 +49,7 @@ public:
     [[nodiscard]] const std::vector<Difference>& differences() const { return differences_; }
     /// As a line beside the `differences`. Empty if they stay.
     [[nodiscard]] const std::string& changed_channels() const { return changed_channels_; }
+    [[nodiscard]] Duration running_for() const { return running_for_; }
     /// Watches the flows that ask for more for `watch` before the change and again after it.
     Outcome apply(Duration watch);
     /// In the place of `apply`, after one that was killed: gives the files and the gateways the same lists, in which
@@ -103,6 +104,7 @@ private:
     std::vector<std::string> needed_gateways_;  ///< They stay, though their rows are gone.
     std::vector<Difference> differences_;
     std::string changed_channels_;
+    Duration running_for_{};   ///< Of the plant.
     std::string readdressed_;  ///< A newcomer without a vote, which is given another address than it has on the lists.
     std::optional<NewAddresses> new_addresses_;
     bool files_outdated_ = false;  ///< The parts' folders need writing even if the gateways' lists stay.

@@ -92,7 +92,6 @@ public:
         running_.choose_plant(folder_);
         const client::Access access = running_.access(LivePlantOptions::Use::commanding);
         client::require_change_right(net::identity_of(access.credential));
-        const Lines edited = live::edited_settings(running_.state(), folder_, plant);
         const auto say = [this](const std::string& text) {
             fmt::print(json_ ? stderr : stdout, "{}\n", text);
             std::fflush(stdout);
@@ -110,7 +109,8 @@ public:
             change::Change(loop, state, access.credential, plant, options).settle();
         });
         net::Loop loop;
-        change::Change change(loop, state, access.credential, std::move(plant), options);
+        change::Change change(loop, state, access.credential, plant, options);
+        const Lines edited = live::edited_settings(state, folder_, plant, change.running_for());
         // Until it has the lock, whatever is unsettled belongs to another `apply`.
         if (!dry_run_) will.sign();
         Lines differences;

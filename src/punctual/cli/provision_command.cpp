@@ -38,7 +38,7 @@ public:
                         recover_ && running.gateways.empty() ? live::Stores::lost : live::Stores::kept);
         if (running.gateways.empty()) live::close_trial(lease.folder());
         live::note_origin(lease.folder(), options_.plant.folder);
-        live::note_settings(lease.folder(), options_.plant.folder, options_.plant.overrides);
+        live::note_settings(lease.folder(), options_.plant.folder, options_.plant.overrides, running.for_so_long);
         live::keep_revoked_copy(lease.folder());
         fmt::print(
             "{}\n"

@@ -10,7 +10,8 @@ bool Administrators::on_bytes(Instant now, LinkId link, ByteView bytes) {
                        gateway_.outlet.send(
                            link, wire::Lists{gateway_.directory.directory(), gateway_.revocations.names(),
                                              gateway_.flows_used(), gateway_.quorum.whole(), gateway_.renewals.keys(),
-                                             gateway_.first_channels, gateway_.renewals.certificate_ends()});
+                                             gateway_.first_channels, gateway_.renewals.certificate_ends(),
+                                             now - gateway_.plant_started});
                    },
                    [&](const wire::Renewal& renewal) {
                        gateway_.outlet.send(link, gateway_.renewals.on_administrator(renewal));

@@ -26,6 +26,7 @@ public:
         /// As in `wire::Lists`.
         std::function<std::uint32_t()> flows_used;
         std::vector<std::uint8_t> first_channels;
+        const Instant& plant_started;
     };
 
     explicit Administrators(Neighbours neighbours) : gateway_(std::move(neighbours)) {}

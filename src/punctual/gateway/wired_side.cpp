@@ -54,7 +54,8 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
                       quorum,
                       std::bind_front(&ListsExchange::take_change, &lists),
                       [this] { return checkpoints.flows_used(); },
-                      config.first_channels}),
+                      config.first_channels,
+                      plant_started}),
       plant_started(now),
       tick_at(now),
       share_at(now) {

@@ -20,9 +20,10 @@ struct Lists {
     PlantKeys keys;
     std::vector<std::uint8_t> first_channels;  ///< As in `GatewayConfig`. A gateway of 0.3.0 sends none.
     std::optional<UtcTime> certificate_ends;   ///< Of the gateway's own. Likewise.
+    Duration running_for{};                    ///< Of the plant, as in `Pulse`.
     static auto fields(auto& self) {
         return std::tie(self.directory, self.revoked, self.flows_used, self.whole, self.keys, self.first_channels,
-                        self.certificate_ends);
+                        self.certificate_ends, self.running_for);
     }
 };
 

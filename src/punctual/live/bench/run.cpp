@@ -138,7 +138,7 @@ Report run_plant(const RunSettings& settings, Plant plant, const Scenario& scena
     provision(state, plant, addresses);
     if (running.gateways.empty()) close_trial(state);
     note_origin(state, settings.plant_folder);
-    note_settings(state, settings.plant_folder, settings.overrides);
+    note_settings(state, settings.plant_folder, settings.overrides, running.for_so_long);
     keep_revoked_copy(state);
     fs::remove_all(state.scratch());
     net::make_private_folder(state.journals());

@@ -25,6 +25,7 @@ void GatewayLists::add(const std::string& gateway, wire::Lists lists) {
     revoked_.insert(lists.revoked.begin(), lists.revoked.end());
     keys_ = std::max(keys_, lists.keys);
     certificates_end_ = std::max(certificates_end_, lists.certificate_ends);
+    running_for_ = std::max(running_for_, lists.running_for);
     flows_used_ = std::max(flows_used_, lists.flows_used);
     if (!lists.first_channels.empty()) first_channels_.insert(std::move(lists.first_channels));
     whole_[gateway] |= lists.whole;

@@ -32,6 +32,8 @@ public:
     [[nodiscard]] const PlantKeys& keys() const { return keys_; }
     /// Each list of channels with which one of them has started.
     [[nodiscard]] const std::set<std::vector<std::uint8_t>>& first_channels() const { return first_channels_; }
+    /// How long the plant has run without a stop of all its parts.
+    [[nodiscard]] Duration running_for() const { return running_for_; }
     /// When the last of their certificates ends.
     [[nodiscard]] std::optional<UtcTime> certificates_end() const { return certificates_end_; }
     /// Throws BadInput if all that have answered are of 0.3.0, since they could not start from folders of this release.
@@ -55,6 +57,7 @@ private:
     std::uint32_t flows_used_ = 0;
     std::map<std::string, bool> whole_;
     PlantKeys keys_;
+    Duration running_for_{};
     std::optional<UtcTime> certificates_end_;
     std::set<std::vector<std::uint8_t>> first_channels_;
     std::string clash_;

@@ -42,10 +42,11 @@ void close_trial(const StateFolder& state);
 /// tried.
 std::map<FlowId, FlowSpec> discount_open_trial(const StateFolder& state, Directory& in_force);
 
-/// What the gateways that have answered by wire tell. Both are empty if none has.
+/// What the gateways that have answered by wire tell. It is empty if none has.
 struct Running {
     std::set<std::string> gateways;
     std::vector<Channel> first_channels;
+    Duration for_so_long{};  ///< As `GatewayLists::running_for`.
 };
 
 /// Call it between `consult_gateways`, which tells what is `running`, and `provision`. Returns a sentence

@@ -5,6 +5,7 @@
 #include "punctual/client/access.hpp"
 #include "punctual/host/setup_file.hpp"
 #include "punctual/mesh/station_config.hpp"
+#include "punctual/net/machine_clock.hpp"
 #include "punctual/plant/settings.hpp"
 
 namespace punctual::live {
@@ -23,6 +24,23 @@ struct StartedSettings {
     std::vector<Setting> settings;
     static auto fields(auto& self) { return std::tie(self.overrides, self.settings); }
 };
+
+/// The settings that a running plant had when its parts' folders got others.
+struct FormerSettings {
+    static constexpr std::string_view file = "settings.former";
+    static constexpr std::string_view heading = "punctual former settings 1\n";
+    UtcTime replaced_at;
+    std::vector<StartedSettings::Setting> settings;
+    static auto fields(auto& self) { return std::tie(self.replaced_at, self.settings); }
+};
+
+/// None if the plant has been started since.
+std::vector<StartedSettings::Setting> former_settings(const StateFolder& state, Duration running_for) {
+    if (!exists(state.root / FormerSettings::file)) return {};
+    const auto former = host::read_setup<FormerSettings>(state.root / FormerSettings::file);
+    if (net::utc_now() - running_for >= former.replaced_at) return {};
+    return former.settings;
+}
 
 /// Releases up to 0.2.0 recorded only what the gateways were told.
 bool has_other_radios(const StateFolder& state, const RadioSettings& radio) {
@@ -48,7 +66,15 @@ std::vector<Channel> first_channels(const StateFolder& state, const GatewayLists
     return started.empty() || started.contains(provisioned) ? provisioned : *started.begin();
 }
 
-void note_settings(const StateFolder& state, const Path& plant_folder, const std::vector<std::string>& overrides) {
+void note_settings(const StateFolder& state, const Path& plant_folder, const std::vector<std::string>& overrides,
+                   Duration running_for) {
+    if (running_for == 0s) {
+        remove(state.root / FormerSettings::file);
+    } else if (exists(state.root / StartedSettings::file) && former_settings(state, running_for).empty()) {
+        const FormerSettings former{net::utc_now(),
+                                    host::read_setup<StartedSettings>(state.root / StartedSettings::file).settings};
+        net::write_private_file(state.root / FormerSettings::file, host::setup_text(former));
+    }
     StartedSettings started{overrides};
     for (const auto& [key, value] : setting_values(plant_folder, overrides)) started.settings.push_back({key, value});
     net::write_private_file(state.root / StartedSettings::file, host::setup_text(started));
@@ -64,7 +90,8 @@ std::vector<Channel> channels_to_apply(const StateFolder& state, const Path& pla
     return plant.radio.hardware.channels;
 }
 
-std::vector<std::string> edited_settings(const StateFolder& state, const Path& plant_folder, const Plant& loaded) {
+std::vector<std::string> edited_settings(const StateFolder& state, const Path& plant_folder, const Plant& loaded,
+                                         Duration running_for) {
     std::vector<std::string> lines;
     if (!exists(state.root / StartedSettings::file)) {
         if (has_other_radios(state, loaded.radio)) lines.emplace_back("radio: not as the gateways have it");
@@ -72,7 +99,8 @@ std::vector<std::string> edited_settings(const StateFolder& state, const Path& p
     }
     const auto started = host::read_setup<StartedSettings>(state.root / StartedSettings::file);
     const auto now = setting_values(plant_folder, started.overrides);
-    for (const auto& [key, value] : started.settings) {
+    const auto former = former_settings(state, running_for);
+    for (const auto& [key, value] : former.empty() ? started.settings : former) {
         if (key == "radio.channels") continue;
         if (const auto found = now.find(key); found != now.end() && found->second != value)
             lines.push_back(fmt::format("{}: {} -> {}", key, value, found->second));

@@ -15,11 +15,14 @@ GatewaySetup provisioned_setup(const StateFolder& state);
 std::vector<Channel> first_channels(const StateFolder& state, const GatewayLists& lists);
 
 /// Records the settings that `run` or `provision` has given the parts. `overrides` are those of `--set`.
-void note_settings(const StateFolder& state, const Path& plant_folder, const std::vector<std::string>& overrides);
+/// A plant that has been `running_for` any time keeps the former ones until it is started again.
+void note_settings(const StateFolder& state, const Path& plant_folder, const std::vector<std::string>& overrides,
+                   Duration running_for);
 
-/// A line for each setting that has been edited since, such as "radio.channels: [11, 12] -> [15, 20]".
-/// `loaded` is the plant in `plant_folder`.
-std::vector<std::string> edited_settings(const StateFolder& state, const Path& plant_folder, const Plant& loaded);
+/// A line for each setting that has been edited since the plant's start, such as "radio.channels: [11, 12] -> [15,
+/// 20]". `loaded` is the plant in `plant_folder`.
+std::vector<std::string> edited_settings(const StateFolder& state, const Path& plant_folder, const Plant& loaded,
+                                         Duration running_for);
 /// Those of plant.toml, with the overrides of the plant's start.
 std::vector<Channel> channels_to_apply(const StateFolder& state, const Path& plant_folder);
 
