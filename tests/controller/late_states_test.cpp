@@ -29,6 +29,8 @@ struct LateStates : testing::Test, Bench {
         const Seat& seat = add({level});
         repeat(300, period, [&](int) { sample(level); });
         EXPECT_EQ(seat.state(level), FlowState::admitted);
+        // Otherwise its lease would end before the first heartbeat.
+        if (period > 750ms) prove(level);
         return time_to_change(seat, level, 50ms, [&](int i) {
             if (i % (period / 50ms) == 0) sample(level, std::nullopt);
             if (i % 24 == 23) prove(level);
@@ -49,9 +51,32 @@ TEST_F(LateStates, ASensorThatIsHeardButLosesEveryReadingIsMarkedWithinTwoSecond
     EXPECT_LE(time_to_mark_a_total_loss(400ms), 2s);
 }
 
-TEST_F(LateStates, KnownIssueASlowerSensorThatLosesEveryReadingIsMarkedUpToItsDeadlineLate) {
-    const Duration took = time_to_mark_a_total_loss(600ms);
-    expect_known_issue(to_ms(took), {.right = Le(2000), .at_worst = Le(2000 + to_ms(spec_of(level).deadline))});
+/// By period and deadline, in milliseconds. Two readings are due within 2 s.
+struct SlowerSensor : LateStates, testing::WithParamInterface<std::pair<int, int>> {
+    SlowerSensor() { spec_of(level).deadline = GetParam().second * 1ms; }
+
+    Duration period = GetParam().first * 1ms;
+};
+INSTANTIATE_TEST_SUITE_P(Paces, SlowerSensor,
+                         testing::Values(std::pair(500, 1000), std::pair(600, 1000), std::pair(600, 1300),
+                                         std::pair(900, 1000), std::pair(1000, 120), std::pair(1000, 500),
+                                         std::pair(1500, 250)));
+
+TEST_P(SlowerSensor, ThatLosesEveryReadingIsMarkedWithinTwoSeconds) {
+    EXPECT_LE(to_ms(time_to_mark_a_total_loss(period)), 2000);
+}
+
+TEST_P(SlowerSensor, ThatLosesOneIsNotMarked) {
+    FlowSpec& spec = spec_of(level);
+    spec.period = spec.min_period = period;
+    const Seat& seat = add({level});
+    const auto steps = static_cast<int>(period / 100ms);
+    repeat(300 * steps, 100ms, [&](int i) {
+        if (i % steps == 0) sample(level, i == 200 * steps ? std::nullopt : std::optional(spec.deadline * 9 / 10));
+        prove(level);
+    });
+    EXPECT_EQ(seat.state(level), FlowState::admitted);
+    EXPECT_THAT(seat.marks(level), testing::IsEmpty());
 }
 
 TEST_F(LateStates, KnownIssueAFlowStaysPendingAfterABlackoutUntilASensorReports) {
@@ -147,7 +172,7 @@ TEST_F(LateStates, KnownIssueASensorWhosePeriodGrowsIsMarkedOverRate) {
     expect_known_issue(seat.marks(level).size(), {.right = Eq(0U), .at_worst = Eq(1U)});
 }
 
-TEST_F(LateStates, KnownIssueASlowSensorIsMarkedLateIfDiskAndWireExceedItsDeadlineOnlyTogether) {
+TEST_F(LateStates, ASlowSensorIsMarkedInTimeIfDiskAndWireExceedItsDeadlineOnlyTogether) {
     FlowSpec& spec = spec_of(level);
     spec.period = spec.min_period = 20s;
     spec.deadline = 250ms;
@@ -161,7 +186,7 @@ TEST_F(LateStates, KnownIssueASlowSensorIsMarkedLateIfDiskAndWireExceedItsDeadli
     const std::size_t delivered = seat.readings.size();
     const Duration took = time_to_change(seat, level, 100ms, step);
     EXPECT_EQ(seat.readings.size(), delivered) << "no reading can be on time";
-    expect_known_issue(to_seconds(took), {.right = Le(2), .at_worst = Le(2 * to_seconds(spec.period))});
+    EXPECT_LE(to_seconds(took), 2);
 }
 
 TEST_F(LateStates, ReadingsThatWereHeldUpTogetherAreNotOverRate) {

@@ -97,6 +97,34 @@ TEST_F(WiredFaults, TheDiskOfAGatewayThatIsNotHeardCountsUntilReadingsWait) {
     EXPECT_EQ(seat.controller.status(level).cause, Cause::slow_disk);
 }
 
+TEST_F(WiredFaults, ThatDiskCountsOnlyWhileAnotherGatewayReachesIt) {
+    Seat& seat = add({level});
+    admit(seat, level);
+    const auto store_of = [](std::uint16_t gateway) { return wire::StoreMark{.address = Address{gateway}}; };
+    seat.deaf_to = {LinkId{2}};
+    gateways[0].peers_marks = {store_of(1), store_of(2)};
+    gateways[1].peers_marks = {store_of(0)};
+    gateways[1].disk = {.sync = 400ms, .least_sync = 400ms};
+    heartbeats(5s);
+    EXPECT_THAT(seat.marks(level), testing::IsEmpty());
+    gateways[0].peers_marks.pop_back();
+    run_for(300ms);
+    EXPECT_EQ(seat.controller.status(level).cause, Cause::slow_disk);
+}
+
+TEST_F(WiredFaults, AWireThatLeavesTheDisksTooLittleTimeIsNamed) {
+    Seat& seat = add({level});
+    admit(seat, level);
+    for (FakeGateway& gateway : gateways) gateway.disk = {.sync = 45ms, .least_sync = 45ms};
+    wire_lag = 60ms;
+    heartbeats(2s);
+    EXPECT_THAT(seat.marks(level), testing::IsEmpty());
+    wire_lag = 100ms;
+    heartbeats(2s);
+    ASSERT_EQ(seat.marks(level).size(), 1);
+    EXPECT_THAT(seat.marks(level)[0].reason, HasSubstr("wired network"));
+}
+
 TEST_F(WiredFaults, HeartbeatsThroughAGatewayThatCanStoreNothingKeepNoFlowAdmitted) {
     Seat& seat = add({level});
     admit(seat, level);

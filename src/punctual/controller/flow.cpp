@@ -235,7 +235,8 @@ Cause Flow::own_trouble(Lookout& lookout) {
     // Heartbeats need no disk and have no deadline, so they also come by a gateway that can deliver nothing in time.
     const std::optional<Address> gateway = around_.outages.gateway_of(spec_.device);
     if (gateway && around_.gateways.stores_nothing(lookout, *gateway)) return Cause::device_silent;
-    if (around_.too_far_gateway(spec_, path_.gateway()) != nullptr || around_.disks_are_too_slow(spec_))
+    if (around_.wired_delays.too_slow(spec_, around_.gateway_of(spec_, path_.gateway())) !=
+        WiredDelays::TooSlow::neither)
         return Cause::missing;
     const bool admitted = admission_.admitted();
     // What a gateway takes with it says nothing of the path that is left. It still costs budget and balance.

@@ -133,6 +133,7 @@ bool GatewayLinks::on_pulse(Instant now, GatewayLink& from, const wire::Pulse& p
         refusals_[from.gateway] = {from.trouble, now};
     from.renewal_warning = pulse.renewal_warning;
     from.disk = pulse.disk;
+    from.peers_marks = pulse.peers_marks;
     from.load = pulse.load;
     witness_.on_pulse(from.gateway, pulse);
     // A pulse may have lain in a socket. It is only as fresh as the beat of ours that it answers.

@@ -35,6 +35,7 @@ struct GatewayLink {
     std::string trouble;
     std::string renewal_warning;
     wire::DiskReport disk;
+    std::vector<wire::StoreMark> peers_marks;  ///< As in `wire::Pulse`. Only a client that may command is told.
     std::uint32_t load = 0;
     std::optional<UtcTime> date;  ///< These three are of its last pulse.
     Duration date_error{};

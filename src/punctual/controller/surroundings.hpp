@@ -121,14 +121,9 @@ struct Surroundings {
         const std::optional<Address> gateway = outages.gateway_of(device);
         return gateway ? gateways.find(*gateway) : nullptr;
     }
-    /// The flow's gateway, if its wire is enough to make every message late. A valve's is its `way_down`.
-    [[nodiscard]] const GatewayLink* too_far_gateway(const FlowSpec& flow, std::optional<Address> way_down) const {
-        const GatewayLink* link = way_down ? gateways.find(*way_down) : gateway_of(flow.device);
-        return link != nullptr && link->lag.least(flow.direction) > flow.deadline ? link : nullptr;
-    }
-    /// Whether the disks are enough to make every reading or receipt of the flow late.
-    [[nodiscard]] bool disks_are_too_slow(const FlowSpec& flow) const {
-        return wired_delays.second_disk() > flow.deadline + (flow.direction == Direction::down ? receipt_wait : 0s);
+    /// The link to the flow's gateway. A valve's is its `way_down`.
+    [[nodiscard]] const GatewayLink* gateway_of(const FlowSpec& flow, std::optional<Address> way_down) const {
+        return way_down ? gateways.find(*way_down) : gateway_of(flow.device);
     }
     [[nodiscard]] bool observer() const { return config.role == ControllerRole::observer; }
     /// The gateways', by which history is dated.

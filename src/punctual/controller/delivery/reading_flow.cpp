@@ -300,6 +300,7 @@ void ReadingFlow::hand_over(const Arrival& arrival) {
     const Between sent{arrival.sent_after, arrival.sent_after + error};
     watch_gap(arrival);
     skip_to(arrival.serial, sent, Witness::reading);
+    const bool keeps_period = arrival.sent_after < pace().expected(1) + spec().period / 2;
     last_arrived_ = arrival.sent_after;
     succession_.record().on_sent(arrival.serial, arrival.sent_after);
     // It was on its way as the exit began.
@@ -320,7 +321,8 @@ void ReadingFlow::hand_over(const Arrival& arrival) {
     losses_running_ = 0;
     if (queued_ > 0 && queued_ < window_messages) ++queued_;
     follow_pace(arrival.sent_after, 1, arrival.serial);
-    first_unmet_ = {arrival.serial + 1, arrival.sent_after + pace().present()};
+    first_unmet_ = {arrival.serial + 1, arrival.sent_after + pace().present(),
+                    keeps_period ? arrival.sent_after + spec().period : never};
     count_on_time(arrival.sent_after, delay);
     if (admission().admitted()) silence().add_on_time(sent, spec());
     const bool promised = sent.latest >= admission().admitted_from() && sent.earliest <= admission().admitted_until();
@@ -473,9 +475,22 @@ bool ReadingFlow::loses_all(Lookout& lookout) const {
     return lookout.passed(mark_due(first_miss, around().config.lateness));
 }
 
+// Two misses running mark such a flow in any case, but news may take D and a heartbeat's gap to make them certain.
+bool ReadingFlow::loses_two(Lookout& lookout) const {
+    if (!next_ || !waiting_.empty() || pace().last() < pace_of_five || first_unmet_.due == never) return false;
+    // A sensor that has fallen behind its period may not have sent the second.
+    if (spec().period + spec().deadline > notice || first_unmet_.sent_after > first_unmet_.due + spec().period / 2)
+        return false;
+    const Serial offered = std::max(*next_, first_offered_ ? first_offered_->next_serial : 0);
+    if (offered <= first_unmet_.serial || offered / serial_block != first_unmet_.serial / serial_block) return false;
+    const Instant first_miss = std::max(first_unmet_.sent_after, admission().admitted_from());
+    const Instant second_expires = first_unmet_.due + spec().period + spec().deadline;
+    return lookout.passed(std::max(second_expires, mark_due(first_miss, around().config.lateness)));
+}
+
 // Readings that don't come may never have been sent, as when an alarm ends. But not if their gateway is lost too.
 bool ReadingFlow::presumed_lost(Lookout& lookout, std::int64_t messages) const {
-    if (loses_all(lookout)) return true;
+    if (loses_all(lookout) || loses_two(lookout)) return true;
     // A slower flow can afford to wait for its lease, and may have found another gateway by then.
     const bool costly = pace().last() * budget() <= 4 * notice;
     return costly && gateway_ && lookout.passed(pace().expected(messages) + std::max(patience(), quick_failover)) &&

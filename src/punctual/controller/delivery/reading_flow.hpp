@@ -98,6 +98,8 @@ private:
     [[nodiscard]] bool has_left_quietly() const;
     /// Whether a fast sensor that is heard has had no reading on time for so long that its mark is due.
     bool loses_all(Lookout& lookout) const;
+    /// The same for a slower one: a reading that it has offered is overdue, and by its period so is the next.
+    bool loses_two(Lookout& lookout) const;
     void wait_for_earlier(const Arrival& arrival);
     /// Whether every reading that was offered has come, or can no longer.
     bool is_settled(const Offered& offered, Lookout& lookout) const;
@@ -119,6 +121,7 @@ private:
     struct {
         Serial serial = 0;
         Instant sent_after = never;
+        Instant due = never;  ///< When it should be sent, if the flow has been keeping its `period`.
     } first_unmet_;
     bool last_came_too_soon_ = false;
     /// Bit i: the reading `next_` - 1 - i was handed over. It only tells one kind of drop from another.

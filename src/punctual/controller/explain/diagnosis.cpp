@@ -54,12 +54,13 @@ std::optional<GatewayFault> fault_of(const Symptom& symptom, const FlowSpec& spe
     const std::optional<Address> disk = slow_disk_behind(symptom.cause, spec, around);
     // A gateway that still answers has gone out of service for want of disks.
     const GatewayLink* out = outage != nullptr ? around.gateways.find(outage->gateway) : nullptr;
-    if (disk && (outage == nullptr || (out != nullptr && out->prompt(around.now))))
-        return GatewayFault{Cause::slow_disk, *disk};
-    if (outage != nullptr) return GatewayFault{Cause::gateway_lost, outage->gateway};
-    const GatewayLink* far = around.too_far_gateway(spec, symptom.way_down);
-    if (far != nullptr && is_of_the_path(symptom.cause)) return GatewayFault{Cause::path_too_slow, far->gateway};
-    return std::nullopt;
+    if (outage != nullptr && !(disk && out != nullptr && out->prompt(around.now)))
+        return GatewayFault{Cause::gateway_lost, outage->gateway};
+    const GatewayLink* own = around.gateway_of(spec, symptom.way_down);
+    const bool is_too_far = own != nullptr && around.wired_delays.too_slow(spec, own) == WiredDelays::TooSlow::wire;
+    if (is_too_far && outage == nullptr && is_of_the_path(symptom.cause))
+        return GatewayFault{Cause::path_too_slow, own->gateway};
+    return disk ? std::optional(GatewayFault{Cause::slow_disk, *disk}) : std::nullopt;
 }
 
 /// Misses outlast the slow disk or wire that caused them, in the budget and against a trial.

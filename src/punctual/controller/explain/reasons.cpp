@@ -171,9 +171,8 @@ std::string reason(const GatewayFault& fault, const FlowSpec& spec, const Surrou
     }
     if (fault.cause == Cause::path_too_slow) {
         return fmt::format(
-            "the way between {} and the controller alone takes over {:g} ms: check the wired network between them, and "
-            "the "
-            "load on their hosts",
+            "the way between {} and the controller is too slow for {:g} ms: check the wired network between them, and "
+            "the load on their hosts",
             gateway, to_ms(spec.deadline));
     }
     return fmt::format("gateway {} is out of service, and {} has not been heard through another: bring {} back",
