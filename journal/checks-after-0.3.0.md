@@ -46,5 +46,5 @@ Six testers, all models, wrote none of the code. Three made 30 finds at 726987eb
 
 In neither was a reading lost, late, repeated or out of order, or a window overdrawn. The hosts were busy.
 
-On draw 22 of the scoreboard, most of these fixes together took `hall` from 0.976 to 0.988, and `skid` from 0.905 to 0.861, with its priority 0 from 0.972 to 0.921. That fall is not traced.
+On draw 22 of the scoreboard, most of these fixes together took `hall` from 0.976 to 0.988, and `skid` from 0.905 to 0.861, with its priority 0 from 0.972 to 0.921. [That fall was chance](skid-on-draw-22.md), as far as eight seeds can tell.
 On the whole of draw 21, 03615625 has a mean share of 0.872, 0.970 for priority 0 and 0.785 of the loops. Before these fixes it had 0.859, 0.963 and 0.748.

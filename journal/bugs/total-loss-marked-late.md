@@ -4,6 +4,7 @@
 - **How it showed.** At 400 ms with D = 1 s, heartbeats kept the lease, and the mark came well after 2 s.
 - **Cause.** Readings that a heartbeat showed to be missing counted only D after that heartbeat, and the rule waited for five of them.
 - **Fix.** `ReadingFlow::loses_all` marks a flow that sends five in 2 s once none has been on time for 2 s, three are missing, and two have missed for certain. `min_period` dates the earlier ones back from the heartbeat.
-- **What remains.** Where D and a period come to over 2 s, two readings have not missed by then. In a slower flow, two misses look like bad luck. Both keep the time that `silent` gives them: `LateStates.KnownIssueASlowerSensorThatLosesEveryReading*`.
-- **Cost.** Not measured by itself.
-- **Tests.** `LateStates.ASensorThatIsHeardButLosesEveryReadingIsMarkedWithinTwoSeconds` and `LateStates.ReadingsThatSuddenlyTakeMostOfALongDeadlineAreNotTakenForLost`.
+- **Slower sensors.** Two misses running mark those in any case, but news took up to 3 s to make them certain. `ReadingFlow::loses_two` marks one that has kept its period once a reading that it offered is overdue, and by that period so is the next.
+- **What remains.** Where D and a period come to over 2 s, only one reading has missed by then. A sound path shows the same once in 1 / (1 - q) readings, so that is the fault model's loss that no hop sees.
+- **Cost.** A sensor that loses a reading and then skips its next is marked, though it has missed only once.
+- **Tests.** `LateStates.ASensorThatIsHeardButLosesEveryReadingIsMarkedWithinTwoSeconds`, `LateStates.ReadingsThatSuddenlyTakeMostOfALongDeadlineAreNotTakenForLost` and `SlowerSensor.*`.
