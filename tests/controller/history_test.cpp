@@ -214,7 +214,15 @@ TEST_F(HistoryTest, MarksAndCommandsAreKeptThoughAGatewayDies) {
     EXPECT_EQ(commands.rows.back().text, "A");
 }
 
+History by_a_standby(History changes) {
+    std::erase_if(changes.rows, [](const HistoryRow& row) { return row.serial % 2 == 0; });
+    return changes;
+}
+
 TEST_F(HistoryTest, AStandbyKeepsTheMarksOfTheMomentsBeforeItTookOver) {
+    seat.controller.open(level);
+    admit(seat, level);
+    run_for(300ms);
     Seat& standby = add({valve, level}, {.name = "B", .role = ControllerRole::standby, .time_of_day = UtcTime{1000h}});
     admit(standby, level);
     prove(level);
@@ -226,9 +234,41 @@ TEST_F(HistoryTest, AStandbyKeepsTheMarksOfTheMomentsBeforeItTookOver) {
     run_for(2s);
     seat.running = true;
     run_for(1s);
-    const History marks = ask({.flow = level, .kind = RowKind::status});
+    const History marks = by_a_standby(ask({.flow = level, .kind = RowKind::status}));
     ASSERT_EQ(marks.rows.size(), 1) << "its admission, long before, was not the standby's to write";
     EXPECT_EQ(marks.rows.back().code, number(FlowState::degraded));
+}
+
+TEST_F(HistoryTest, AStandbyWithNoValveKeepsAMarkFromJustAfterThePrimarysDeath) {
+    seat.controller.open(level);
+    admit(seat, level);
+    run_for(300ms);
+    Seat& standby = add({level}, {.name = "B", .role = ControllerRole::standby, .time_of_day = UtcTime{1000h}});
+    admit(standby, level);
+    prove(level);
+    run_for(1750ms);
+    seat.running = false;
+    run_for(4s);
+    seat.running = true;
+    run_for(1s);
+    const History marks = by_a_standby(ask({.flow = level, .kind = RowKind::status}));
+    ASSERT_EQ(marks.rows.size(), 1);
+    EXPECT_EQ(marks.rows.back().code, number(FlowState::degraded));
+}
+
+TEST_F(HistoryTest, AStandbyWritesTheMarksOfItsDeadPrimaryBesideAControllerOfOtherFlows) {
+    Seat& primary = add({level}, {.name = "B", .time_of_day = UtcTime{1000h}});
+    Seat& standby = add({level}, {.name = "C", .role = ControllerRole::standby, .time_of_day = UtcTime{1000h}});
+    admit(primary, level);
+    repeat(4, 1s, [&](int) { sample(level); });
+    primary.running = false;
+    repeat(4, 1s, [&](int) { sample(level); });
+    ASSERT_EQ(standby.state(level), FlowState::admitted);
+    run_for(3s);
+    const History changes = ask({.flow = level, .kind = RowKind::status});
+    ASSERT_FALSE(changes.rows.empty());
+    EXPECT_EQ(std::ranges::count(changes.rows, number(FlowState::admitted), &HistoryRow::code), 1);
+    EXPECT_EQ(changes.rows.back().code, number(FlowState::degraded));
 }
 
 TEST(Notes, OfTwoPrimariesThatSeeOneChangeHaveSerialsOfTheirOwn) {

@@ -409,10 +409,11 @@ void Controller::Logic::beat() {
     if (is_back && !has_valve) around.took_over = around.now;
     around.stands_by = !has_valve && (!primary || has_been_away_);
     around.keeper = has_valve || primary || around.others.all_gone();
-    if (around.keeper) {
-        around.notes.take_over(around.time_of_day(around.now));
-        restate_statuses(valves);
-    }
+    take_over_notes();
+    // Both may visit every flow.
+    const bool is_due = around.now >= list_open_at_;
+    if (is_due) list_open_flows();
+    if (is_due || around.keeper) restate_statuses(valves);
     claims_.send(std::move(valves));
     checkpoints.send();
     around.grants.flush(around.gateways);
@@ -452,7 +453,8 @@ void Controller::Logic::review_mirror() {
 }
 
 void Controller::Logic::send_statuses() {
-    wire::Statuses statuses{around.config.instance, around.feed.take(around.keeper)};
+    wire::Statuses statuses{around.config.instance, around.feed.take()};
+    std::erase_if(statuses.flows, [this](const wire::StatedStatus& stated) { return !speaks_for(stated.flow); });
     for (wire::StatedStatus& stated : statuses.flows) {
         const control::Flow* found = flows.find(stated.flow);
         if (found == nullptr) continue;
@@ -477,12 +479,35 @@ FlowStatus Controller::Logic::status(FlowId id) const {
     return status;
 }
 
+bool Controller::Logic::speaks_for(FlowId flow) const {
+    return around.keeper || (!around.observer() && around.others.knows_all() && !last_words_.has_keeper(flow));
+}
+
+void Controller::Logic::take_over_notes() {
+    if (around.observer()) return;
+    const Instant heard = last_words_.review_keepers(around.now, around.others);
+    if (!around.notes.has_rows_aside()) return;
+    around.notes.take_over(around.time_of_day(around.now), around.time_of_day(heard), [this](const HistoryRow& row) {
+        return around.keeper || (row.kind == RowKind::status && speaks_for(row.flow));
+    });
+}
+
+void Controller::Logic::list_open_flows() {
+    list_open_at_ = around.now + 1s;
+    NumberSet open;
+    for (const FlowEntry& entry : directory.flows) {
+        const control::Flow* found = flows.find(entry.spec.id);
+        if (found != nullptr && found->is_open()) open.add(number(entry.spec.id));
+    }
+    claims_.set_open(std::move(open));
+}
+
 void Controller::Logic::restate_statuses(const std::vector<wire::Claim>& valves) {
     const auto status_of = [this](FlowId id) {
         const control::Flow* found = flows.find(id);
-        return found != nullptr && found->is_open() ? std::optional(found->status()) : std::nullopt;
+        return found != nullptr && found->is_open() && speaks_for(id) ? std::optional(found->status()) : std::nullopt;
     };
-    last_words_.review(around.now, around.others, around.notes, valves, status_of,
+    last_words_.review(around.now, around.notes, valves, status_of,
                        [this](FlowId id, Serial after) { flow(id).restate(after); });
 }
 
@@ -523,6 +548,7 @@ void Controller::Logic::tell() {
 }
 
 void Controller::Logic::finish_round() {
+    if (around.notes.has_new_rows_aside()) take_over_notes();
     around.notes.send_changes(around.now, around.gateways);
     for (; next_notice_ < being_told_.size(); ++next_notice_, next_listener_ = 0) {
         control::Notice& notice = being_told_[next_notice_];

@@ -77,6 +77,10 @@ private:
     void send_statuses();
     /// Returns true if a majority of the gateways has just begun to answer.
     bool watch_majority();
+    /// A standby writes the status of each flow that no keeper has open.
+    [[nodiscard]] bool speaks_for(FlowId flow) const;
+    void take_over_notes();
+    void list_open_flows();
     void restate_statuses(const std::vector<wire::Claim>& valves);
     void finish_round();
     /// Returns false, having called nobody, for a reading that has expired.
@@ -92,6 +96,7 @@ private:
     control::CheckpointReader reader_{around, flows};
     control::ClaimExchange claims_{around, flows};
     control::LastWords last_words_;
+    Instant list_open_at_ = Instant::min();
     std::ptrdiff_t answering_ = 0;  ///< Gateways, at the last beat.
     std::ptrdiff_t answering_while_listening_ = 0;
     Instant fewer_since_ = Instant::min();  ///< When a gateway last stopped answering.

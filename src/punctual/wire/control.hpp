@@ -8,6 +8,7 @@
 
 #include "punctual/wire/core_fields.hpp"
 #include "punctual/wire/links.hpp"
+#include "punctual/wire/number_set.hpp"
 #include "punctual/wire/peer_clock.hpp"
 #include "punctual/wire/stores.hpp"
 
@@ -160,10 +161,11 @@ struct Claims {
     Instant sent_after;
     bool keeper = false;  ///< It writes the history of status.
     std::vector<WrittenStatus> written;
-    std::vector<FlowId> bids;  ///< The vacant valves that it is about to take.
+    std::vector<FlowId> bids;       ///< The vacant valves that it is about to take.
+    std::optional<NumberSet> open;  ///< The flows whose status a keeper writes. Nothing stands for all.
     static auto fields(auto& self) {
         return std::tie(self.controller, self.claims, self.instance, self.number, self.sent_after, self.keeper,
-                        self.written, self.bids);
+                        self.written, self.bids, self.open);
     }
 };
 

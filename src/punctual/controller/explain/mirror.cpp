@@ -39,9 +39,8 @@ void StatusFeed::add(const FlowStatus& status, Serial serial) {
     }
 }
 
-std::vector<wire::StatedStatus> StatusFeed::take(bool keeper) {
+std::vector<wire::StatedStatus> StatusFeed::take() {
     std::vector<wire::StatedStatus> rows = std::exchange(changes_, {});
-    if (!keeper) return {};
     const auto beats = static_cast<std::size_t>(round_time / beat_period);
     auto each = stated_.lower_bound(next_);
     for (std::size_t left = (stated_.size() + beats - 1) / beats; left > 0; --left, ++each) {

@@ -16,8 +16,8 @@ class StatusFeed {
 public:
     /// A flow that is closed, or whose valve is another's, is told of once and then no more.
     void add(const FlowStatus& status, Serial serial);
-    /// Call at each beat. Without `keeper`, it only forgets the changes.
-    std::vector<wire::StatedStatus> take(bool keeper);
+    /// Call at each beat.
+    std::vector<wire::StatedStatus> take();
 
 private:
     std::map<FlowId, wire::StatedStatus> stated_;

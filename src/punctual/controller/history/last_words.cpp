@@ -12,7 +12,7 @@ constexpr Duration settling_time = 300ms;
 
 void LastWords::on_claims(Instant now, const wire::Claims& claims) {
     if (claims.keeper) {
-        keepers_.insert(claims.instance);
+        keepers_[claims.instance] = {now, claims.open && claims.open->well_formed() ? claims.open : std::nullopt};
     } else {
         keepers_.erase(claims.instance);
     }
@@ -24,11 +24,21 @@ void LastWords::on_claims(Instant now, const wire::Claims& claims) {
     }
 }
 
-void LastWords::review(Instant now, const Others& others, const NoteWriter& notes,
-                       const std::vector<wire::Claim>& valves,
+Instant LastWords::review_keepers(Instant now, const Others& others) {
+    for (const auto& [instance, keeper] : keepers_) now = std::min(now, keeper.heard);
+    std::erase_if(keepers_, [&](const auto& keeper) { return others.gone(keeper.first); });
+    return now;
+}
+
+bool LastWords::has_keeper(FlowId flow) const {
+    return std::ranges::any_of(keepers_, [flow](const auto& keeper) {
+        return !keeper.second.open || keeper.second.open->contains(number(flow));
+    });
+}
+
+void LastWords::review(Instant now, const NoteWriter& notes, const std::vector<wire::Claim>& valves,
                        const std::function<std::optional<FlowStatus>(FlowId)>& status_of,
                        const std::function<void(FlowId, Serial after)>& restate) {
-    std::erase_if(keepers_, [&](std::uint64_t keeper) { return others.gone(keeper); });
     if (words_.empty()) return;
     std::set<FlowId> in_charge;
     for (const wire::Claim& claim : valves) in_charge.insert(claim.flow);

@@ -15,8 +15,12 @@ namespace punctual::control {
 class LastWords {
 public:
     void on_claims(Instant now, const wire::Claims& claims);
-    /// Call it at each beat of a keeper. `status_of` gives nothing for a flow that this controller does not have open.
-    void review(Instant now, const Others& others, const NoteWriter& notes, const std::vector<wire::Claim>& valves,
+    /// Forgets the keepers that are gone. Returns the last time by which each, even those, had been heard.
+    Instant review_keepers(Instant now, const Others& others);
+    /// Whether another controller writes this flow's history.
+    [[nodiscard]] bool has_keeper(FlowId flow) const;
+    /// `status_of` gives nothing for a flow that this controller does not have open, or leaves to another.
+    void review(Instant now, const NoteWriter& notes, const std::vector<wire::Claim>& valves,
                 const std::function<std::optional<FlowStatus>(FlowId)>& status_of,
                 const std::function<void(FlowId, Serial after)>& restate);
 
@@ -28,8 +32,13 @@ private:
         bool in_charge = false;  ///< Its writer had the valve.
     };
 
+    struct Keeper {
+        Instant heard;
+        std::optional<NumberSet> open;
+    };
+
     std::map<FlowId, Word> words_;
-    std::set<std::uint64_t> keepers_;  ///< Of the writers, those that last said that they go on writing.
+    std::map<std::uint64_t, Keeper> keepers_;  ///< Of the writers, those that last said that they go on writing.
 };
 
 }  // namespace punctual::control

@@ -18,6 +18,10 @@ constexpr int last_batches_a_beat = 16;
 constexpr Duration patience = 700ms;
 // From the last rows that a dying controller gets written until its standby is in charge, with some slack.
 constexpr Duration takeover = 1500ms;
+// A controller may have yet to write what its standby saw this long before its last claims.
+constexpr Duration lag = 500ms;
+// A standby with no valve to take waits until its primary's promises have ended.
+constexpr Duration longest_aside = 5s;
 
 bool has_room(const wire::Notes& batch) { return std::ssize(batch.rows) < batch_rows; }
 
@@ -124,15 +128,19 @@ std::vector<wire::WrittenStatus> NoteWriter::statuses_on_their_way() const {
 }
 
 void NoteWriter::set_aside(wire::HistoryRow row) {
-    while (!aside_.empty() && (aside_.size() == capacity || aside_.front().at < row.at - takeover)) aside_.pop_front();
+    while (!aside_.empty() && (aside_.size() == capacity || aside_.front().at < row.at - longest_aside))
+        aside_.pop_front();
     aside_.push_back(std::move(row));
+    has_new_aside_ = true;
 }
 
-void NoteWriter::take_over(UtcTime now) {
-    for (wire::HistoryRow& row : aside_) {
-        if (row.at >= now - takeover) add(std::move(row));
-    }
-    aside_.clear();
+void NoteWriter::take_over(UtcTime now, UtcTime heard, const std::function<bool(const wire::HistoryRow&)>& is_own) {
+    has_new_aside_ = false;
+    std::erase_if(aside_, [&](const wire::HistoryRow& row) {
+        if (!is_own(row)) return row.at < now - longest_aside;
+        if (row.at >= std::min(now - takeover, heard - lag)) add(row);
+        return true;
+    });
 }
 
 bool NoteWriter::may_send_more() const {

@@ -26,7 +26,11 @@ public:
     void add(wire::HistoryRow row);
     /// For a row that is the primary's to write. It may have died, so the newest wait for `take_over`.
     void set_aside(wire::HistoryRow row);
-    void take_over(UtcTime now);
+    [[nodiscard]] bool has_rows_aside() const { return !aside_.empty(); }
+    /// Since the last `take_over`.
+    [[nodiscard]] bool has_new_rows_aside() const { return has_new_aside_; }
+    /// Writes those that `is_own` accepts, unless they are from well before the primary was last `heard`.
+    void take_over(UtcTime now, UtcTime heard, const std::function<bool(const wire::HistoryRow&)>& is_own);
     /// Sends the next batch, or earlier ones again if their gateways have not answered or have gone.
     void flush(Instant now, GatewayLinks& gateways);
     /// Sends the changes of state that wait. Call it before the application hears of them, since it may be killed then.
@@ -63,6 +67,7 @@ private:
 
     Duration offset_{};  ///< The rows' time of day less the monotonic clock.
     bool is_ending_ = false;
+    bool has_new_aside_ = false;
     bool has_gateways_time_ = false;
     Saver saver_;
     std::vector<wire::HistoryRow> unsaved_;

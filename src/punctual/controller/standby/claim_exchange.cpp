@@ -28,6 +28,7 @@ void ClaimExchange::send(std::vector<wire::Claim> valves) {
     wire::Claims claims{around_.config.name, std::move(valves), around_.config.instance};
     around_.bids.complete(claims);
     claims.keeper = around_.keeper;
+    if (claims.keeper) claims.open = open_;
     claims.written = around_.notes.statuses_on_their_way();
     // The first majority to echo will do, and a bid's end has to reach whoever has heard of it.
     const bool to_all = std::exchange(had_bids_, !claims.bids.empty()) || had_bids_;

@@ -12,6 +12,8 @@ public:
 
     /// Those of the valves that this controller has. Each of the others gets its chance to be taken.
     std::vector<wire::Claim> gather();
+    /// They go with the claims of a keeper.
+    void set_open(NumberSet flows) { open_ = std::move(flows); }
     void send(std::vector<wire::Claim> valves);
     /// Whether a bid has been made, won or withdrawn, which can't wait for the next beat.
     [[nodiscard]] bool urgent() const { return around_.bids.changed(); }
@@ -25,6 +27,7 @@ private:
     Surroundings& around_;
     FlowTable& flows_;
     ClaimOrder order_;
+    std::optional<NumberSet> open_;
     bool had_bids_ = false;  ///< In its last message.
 };
 

@@ -29,6 +29,8 @@ public:
     /// It has been without a majority of the gateways for so long that its promises have ended.
     [[nodiscard]] bool gone(std::uint64_t controller) const;
     [[nodiscard]] bool all_gone() const;
+    /// It has listened for long enough to have heard every controller that runs.
+    [[nodiscard]] bool knows_all() const { return listened_; }
     [[nodiscard]] bool any_heard_since(Instant since) const;
     /// Grows whenever an answer of this class may have changed.
     [[nodiscard]] std::uint64_t version() const { return version_; }
