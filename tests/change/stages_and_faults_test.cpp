@@ -6,7 +6,6 @@ namespace {
 
 constexpr std::size_t fourth = 15;  ///< Or the third, in a plant of two.
 constexpr Duration fault_at = start + 12s;
-constexpr Duration cure_at = fault_at + 20s;
 
 struct Place {
     const char* name;
@@ -54,7 +53,8 @@ struct Case {
     std::size_t place = 0;
     std::size_t victim = 0;
     Fault fault = Fault::dies;
-    bool undoes = false;  ///< What the operator then wants of the change.
+    bool undoes = false;         ///< What the operator then wants of the change.
+    bool then_restarts = false;  ///< Every gateway that still runs, while the fault lasts.
 
     [[nodiscard]] bool is_for_good() const { return fault <= Fault::disk_fails; }
     /// A newcomer's disk counts only once it is a full member, and a leaver's until it is released.
@@ -71,11 +71,12 @@ struct Case {
     }
     friend std::ostream& operator<<(std::ostream& out, const Case& each) {
         return out << places().at(each.place).name << "AndGateway" << each.victim << fault_names.at(number(each.fault))
-                   << (each.undoes ? "Undone" : "Finished");
+                   << (each.then_restarts ? "BeforeARestart" : "") << (each.undoes ? "Undone" : "Finished");
     }
 };
 
 /// The faults hit the gateway that changes and one other, or with PUNCTUAL_EVERY_GATEWAY set, each of them.
+/// That also follows every fault with a restart, and not only some.
 std::vector<Case> all_cases() {
     const bool every_gateway = std::getenv("PUNCTUAL_EVERY_GATEWAY") != nullptr;
     std::vector<Case> cases;
@@ -83,8 +84,12 @@ std::vector<Case> all_cases() {
         const Place& at = places().at(place);
         for (const std::size_t victim : at.all()) {
             if (victim != at.changing && victim != 1 && !every_gateway) continue;
-            for (std::size_t draw = 0; draw < 2 * fault_names.size(); ++draw) {
-                const Case each{place, victim, static_cast<Fault>(draw / 2), draw % 2 == 1};
+            for (std::size_t draw = 0; draw < 4 * fault_names.size(); ++draw) {
+                const Case each{place, victim, static_cast<Fault>(draw / 4), draw % 2 == 1, draw % 4 >= 2};
+                const bool restart_is_usual =
+                    each.fault == Fault::dies || (!each.is_for_good() && victim == 1 && !each.undoes);
+                if (each.then_restarts && (each.fault == Fault::all_restart || (!restart_is_usual && !every_gateway)))
+                    continue;
                 // One voter of two is no majority. The dead one needs a new machine, as in `loses_its_disk`.
                 const bool needs_a_machine = each.is_for_good() && at.needs(victim);
                 const bool repeats = each.fault == Fault::all_restart
@@ -106,6 +111,12 @@ protected:
         const std::size_t victim = GetParam().victim;
         // Lists that `apply` sends at `fault_at` are still on the wire.
         const Duration at = fault_at + 1us;
+        if (GetParam().then_restarts) {
+            DeviceIndexes running = place.all();
+            if (GetParam().fault != Fault::disk_fails && GetParam().fault != Fault::is_cut_off)
+                std::erase(running, victim);
+            happens(at + 3s, 1s, event::PowerOff{running});
+        }
         switch (GetParam().fault) {
             case Fault::disk_fails:
                 return trial.mishaps.push_back({Mishap::Kind::full_disk, at, 1h, victim});
@@ -140,6 +151,7 @@ protected:
     void play();
 
     const Place& place = places().at(GetParam().place);
+    const Duration cure_at = fault_at + (GetParam().then_restarts ? 40s : 20s);
 };
 
 void StagesAndFaults::play() {
