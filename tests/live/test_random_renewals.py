@@ -8,6 +8,7 @@ import random
 import shutil
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from live_plant import GATEWAYS, eventually
@@ -16,8 +17,6 @@ from spread_plant import SpreadTest, takes_calls
 COMMANDS = ("renew authority", "renew authority --stolen", "renew certificates", "renew plant-key",
             "credential dcs --revoke")
 MOST_REPEATS = 6
-# By then every gateway runs and every file has been copied, so only a slow machine can keep a command waiting.
-PATIENT_REPEAT = 4
 
 
 def private_key(state: Path) -> str:
@@ -45,14 +44,12 @@ class RandomRenewals(SpreadTest):
 
     def play(self, command: str, draw: random.Random) -> str | None:
         """Returns the gateway that was off, unless it has itself confirmed a new authority."""
-        def words(watch_s: int = 5) -> list[str]:
-            return command.split() + ["--watch", str(watch_s)] * ("renew" in command)
-
+        words = command.split() + ["--watch", "5"] * ("renew" in command)
         absent = draw.choice([*GATEWAYS, None, None])
         if absent:
             self.stop_gateways(absent)
         print(f"{command}, without {absent}")
-        first = self.start(*words())
+        first = self.start(*words)
         time.sleep(draw.choice([0.1, 5]) * draw.random())
         first.kill()
         done = first.wait() == 0
@@ -64,7 +61,7 @@ class RandomRenewals(SpreadTest):
             if absent and repeat == 2:
                 self.start_gateway(absent)
             force = ["--force"] * ("authority" in command and absent is not None and repeat == 1)
-            if done := done or self.succeeds(*words(60 if repeat >= PATIENT_REPEAT else 5), *force):
+            if done := done or self.succeeds(*words, *force):
                 break
             self.copy_what_was_renewed(command)
         self.assertTrue(done, command)
@@ -73,7 +70,11 @@ class RandomRenewals(SpreadTest):
     def assert_retired(self, clients: list[Path], but_at: str | None) -> None:
         for client in clients:
             self.assertEqual([name for name in self.gateways if name != but_at and takes_calls(name, client)], [])
-            self.assertFalse(self.readings("--access", client))
+        with ThreadPoolExecutor() as pool:
+            commands = pool.map(lambda client: self.succeeds("send", "PV-1.OUT", "1", "--access", client), clients)
+            readings = pool.map(lambda client: self.readings("--access", client), clients)
+        self.assertFalse(any(commands))
+        self.assertFalse(any(readings))
 
     def assert_learns(self, gateway: str, retired: list[Path], least_key_version: int) -> None:
         """One that has just started takes old certificates until it hears a peer, but serves nobody until then."""
@@ -137,6 +138,8 @@ class RandomRenewals(SpreadTest):
                 self.restore(on_another_machine=True)
             for name in sorted(set(GATEWAYS) - set(self.gateways)):
                 self.start_gateway(name)
+                eventually(self.machine(f"gateways/{name}/restart.outcome").exists)
+                self.assert_retired(retired, but_at=name)
             self.assert_sound(retired, least_key_version, revoked)
 
         restored = draw.choice(GATEWAYS)
