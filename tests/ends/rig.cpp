@@ -149,6 +149,7 @@ Message Rig::carried(const Message& message) {
     put_messages(out, {.messages = {message}}, now);
     out.finish();
     if (message.is_reading() || message.goes_down()) message_bytes += body.size();
+    if ((message.is_reading() || message.goes_down()) && !message.is_spare()) ++bounded;
     BitReader in(view(body));
     MessageList got;
     check(take_messages(in, now - 1us, got), "a message can be read back");

@@ -49,6 +49,7 @@ public:
     std::function<void()> after_fail_safe;
     std::function<void()> after_command;
     bool swallows = false;          ///< Messages to the gateway are lost.
+    int bounded = 0;                ///< The readings and commands sent that relays would forward by a bound.
     std::size_t message_bytes = 0;  ///< Of all readings and commands sent.
     /// Without a time, nothing is dated.
     Occasions at_device;

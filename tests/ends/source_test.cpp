@@ -41,6 +41,27 @@ TEST_F(Readings, ArriveAtEverySizeAndAreNeverTakenForYoungerThanTheyAre) {
     }
 }
 
+/// By q. Relays know none above the highest class, so a bound of theirs would be too low for such a flow.
+class HighQ : public Readings, public testing::WithParamInterface<double> {};
+INSTANTIATE_TEST_SUITE_P(AroundTheHighestClass, HighQ, testing::Values(0.999, 0.9991, 0.9995, 0.9999));
+
+TEST_P(HighQ, NoReadingGoesByABoundAtALowerQ) {
+    flow.q = GetParam();
+    join(flow);
+    EXPECT_EQ(offer(5, 1s), 5);
+    EXPECT_EQ(bounded, flow.q <= q_classes.back() ? 5 : 0);
+}
+
+TEST_P(HighQ, NorDoesACommand) {
+    flow = valve_flow;
+    flow.q = GetParam();
+    join(flow);
+    root->send_command(now, flow.id, serial_block, numbered(1), now + flow.deadline, {});
+    run_for(1s);
+    EXPECT_GT(message_bytes, 0);
+    EXPECT_EQ(bounded, flow.q <= q_classes.back() ? 1 : 0);
+}
+
 TEST_F(Readings, SerialsOnlyRiseThroughClosingRestartsAndTheEndOfABlock) {
     flow.min_period = 5ms;
     join(flow);

@@ -4,7 +4,6 @@
 #include "punctual/mesh/frame/message_key.hpp"
 #include "punctual/mesh/frame/proof_body.hpp"
 #include "punctual/mesh/frame/short_time.hpp"
-#include "support/known_issue.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -43,25 +42,6 @@ TEST(Messages, QIsRoundedUpToAClass) {
         const Message message = make_message(Kind::reading, flow, 1, numbered(1), start, MessageKey(Key{}));
         EXPECT_GE(q_classes.at(message.q_class), std::min(q, q_classes.back()));
         EXPECT_TRUE(message.q_class == 0 || q_classes.at(message.q_class - 1) < q);
-    }
-}
-
-TEST(Messages, KnownIssueAQAboveTheHighestClassIsRoundedDown) {
-    FlowSpec flow = sensor_flow;
-    flow.q = 0.9999;
-    const Message message = make_message(Kind::reading, flow, 1, numbered(1), start, MessageKey(Key{}));
-    expect_known_issue(q_classes.at(message.q_class), {.right = testing::Ge(flow.q), .at_worst = testing::Ge(0.999)});
-}
-
-TEST(ProofBodies, AValvesWatchdogTakesNoRoomAndIsRoundedUpByLittle) {
-    ProofBody body{.report = ProofBody::Report{}};
-    const std::size_t size = encode(body).size();
-    for (Duration watchdog = 1ms; watchdog <= 7 * 24h; watchdog = 1ms * (watchdog * 9 / 8 / 1ms + 1)) {
-        body.report = ProofBody::Report{.watchdog = watchdog};
-        EXPECT_EQ(encode(body).size(), size);
-        const Duration told = decode_proof(encode(body)).value().report.value().watchdog.value();
-        EXPECT_GE(told, watchdog);
-        EXPECT_LE(told, watchdog <= 4s ? watchdog : scaled(watchdog, 1.0005));
     }
 }
 

@@ -5,6 +5,7 @@
 #include "punctual/core/check.hpp"
 #include "punctual/mesh/ends/grant_issuer.hpp"
 #include "punctual/mesh/ends/sink.hpp"
+#include "punctual/mesh/forward/bound.hpp"
 #include "punctual/mesh/root_carrier.hpp"
 
 namespace punctual {
@@ -59,7 +60,7 @@ public:
         const Duration life =
             scaled(std::min(expires - now, life_of(Kind::command, flow->spec)), 1 - 2e-6 * clock_ppm_);
         const Grant grant = grants_.grant(id);
-        const bool spare = grant.spare && !handling.promised;
+        const bool spare = (grant.spare || !has_q_class(flow->spec)) && !handling.promised;
         // Clients of 0.3.0 state none.
         const Label& packed = payload.label.meaning != Meaning::unstated ? payload.label : flow->label;
         const Label label{sink_.original(id, packed.meaning)};

@@ -3,6 +3,7 @@
 #include "punctual/core/status_timing.hpp"
 #include "punctual/mesh/ends/grant_issuer.hpp"
 #include "punctual/mesh/ends/trial_share.hpp"
+#include "punctual/mesh/forward/bound.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -58,9 +59,9 @@ bool Source::takes_over(double share) const {
     return air_of(flow_.payload_bytes) > scaled(std::max(gap_, flow_.min_period), share);
 }
 
-/// A flow that may never miss is never admitted, and the grant that says so may not get through its own readings.
+/// A flow that can have no bound is never admitted, and the grant that says so may not get through its own readings.
 bool Source::is_given_up() const {
-    return grant_.spare || (grant_.state != FlowState::admitted && miss_budget(flow_.q) == 0);
+    return grant_.spare || (grant_.state != FlowState::admitted && !has_q_class(flow_));
 }
 
 bool Source::is_spare() const {

@@ -40,6 +40,9 @@ std::optional<Duration> delay_bound(const Delay& delay, Theta theta, double q);
 /// late.
 double verdict_q(double q, Duration pace);
 
+/// Whether relays can bound its messages at its own q. No other flow is admitted, and its messages travel as spare.
+inline bool has_q_class(const FlowSpec& flow) { return miss_budget(flow.q) >= miss_budget(q_classes.back()); }
+
 /// A path's `delay_bound` for each of the `q_classes`.
 class ClassBounds {
 public:
