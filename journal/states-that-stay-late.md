@@ -16,7 +16,6 @@ A second model [checked the arguments](checked-limits.md). It found that the fir
 
 | bug | argument |
 |---|---|
-| A q above 0.999 is bounded as 0.999 | The forwarding rule covers promised messages. Such a q allows one miss at most, and both kinds of flow need a reserve of two, so none of its messages is promised |
 | A gateway's return gives new free marks | `relapsing` covers a stretch in which nothing changes, and a gateway's return is a change. It also takes load off flows that never use it, which a pardon for its own flows alone would hold out |
 
 ## Fixable, and not done
