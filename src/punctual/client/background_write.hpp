@@ -3,6 +3,7 @@
 #include <functional>
 #include <future>
 #include <thread>
+#include <utility>
 
 #include "punctual/core/time.hpp"
 
@@ -17,8 +18,12 @@ public:
     bool is_done(Duration patience = 0s) {
         return !done_.valid() || done_.wait_for(patience) == std::future_status::ready;
     }
+    /// It follows any write that is under way.
     void start(std::function<void()> write) {
-        std::packaged_task<void()> task(std::move(write));
+        std::packaged_task<void()> task([before = std::move(done_), write = std::move(write)]() mutable {
+            if (before.valid()) std::exchange(before, {}).wait();
+            write();
+        });
         done_ = task.get_future();
         std::thread(std::move(task)).detach();
     }

@@ -40,22 +40,24 @@ std::optional<std::filesystem::path> GatewayDialer::added_file() const {
     return access_.credential.file->path().parent_path() / "added-gateways.toml";
 }
 
-void GatewayDialer::keep_added() const {
+void GatewayDialer::keep_added() {
     Addresses added;
     for (const auto& [gateway, text] : followed_.endpoints) {
         const auto endpoint = net::parse_endpoint(text);
         if (endpoint && !access_.addresses.gateways.contains(gateway)) added.gateways[gateway] = *endpoint;
     }
     const auto file = added_file();
-    try {
-        if (file && read_added(*file).gateways != added.gateways)
-            net::write_private_file(*file, to_toml(added), net::Sync::no);
-    } catch (const std::system_error& error) {
-        host::log_line(
-            fmt::format("the plant has gateways that this client's folder does not name, and it can't keep their "
-                        "addresses ({}): copy {} from the state folder",
-                        error.what(), addresses_file));
-    }
+    if (!file || (added_write_.is_done() && read_added(*file).gateways == added.gateways)) return;
+    added_write_.start([path = *file, text = to_toml(added)] {
+        try {
+            net::write_private_file(path, text);
+        } catch (const std::system_error& error) {
+            host::log_line(
+                fmt::format("the plant has gateways that this client's folder does not name, and it can't keep their "
+                            "addresses ({}): copy {} from the state folder",
+                            error.what(), addresses_file));
+        }
+    });
 }
 
 void GatewayDialer::follow(const Directory& directory) {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "punctual/client/access.hpp"
+#include "punctual/client/background_write.hpp"
 #include "punctual/core/directory.hpp"
 #include "punctual/host/link_wire.hpp"
 
@@ -16,6 +17,7 @@ public:
     /// A gateway passes its `own_name`, so that it and each peer keep only one link between them.
     GatewayDialer(net::Loop& loop, Access access, host::LinkWire& wire, std::string own_name = {})
         : loop_(loop), access_(std::move(access)), wire_(wire), own_name_(std::move(own_name)) {}
+    ~GatewayDialer() { added_write_.is_done(BackgroundWrite::exit_patience); }
 
     /// A gateway usually waits for peers with earlier names to call it. It dials those in `at_once` without waiting.
     void start(const std::set<std::string>& at_once = {});
@@ -34,7 +36,7 @@ private:
 
     /// None for a gateway, whose store has the lists, nor for a credential that has no folder.
     [[nodiscard]] std::optional<std::filesystem::path> added_file() const;
-    void keep_added() const;
+    void keep_added();
     void dial(const std::string& gateway, const net::Endpoint& endpoint, bool at_once);
 
     net::Loop& loop_;
@@ -42,6 +44,7 @@ private:
     host::LinkWire& wire_;
     std::string own_name_;
     Membership followed_;
+    BackgroundWrite added_write_;
     std::map<std::string, std::shared_ptr<Target>> targets_;
 };
 
