@@ -47,6 +47,23 @@ class RetiredKeys(SpreadTest):
         self.punctual("apply", self.plant)
         self.assertEqual(self.device_files(), renewed)
 
+    def test_a_switch_of_keys_that_no_majority_has_stored_leaves_the_valves_their_old_key(self) -> None:
+        self.spread()
+        eventually(lambda: "under the new key" in self.punctual("renew", "plant-key", "--watch", "4", status=1))
+        self.copy("devices")
+        # The next command uses up one version, and the one after that is the switch.
+        switch = max(int(file.name.split("-")[1]) for file in self.state.glob("renewed.keys-*")) + 2
+        for name in GATEWAYS[1:]:
+            self.machine(f"gateways/{name}/renewed.keys-{switch}").mkdir()
+        self.assertIn("has stored the keys", self.punctual("renew", "plant-key", "--watch", "15", status=1))
+        for gateway in self.gateways.values():
+            gateway.kill()
+            gateway.wait()
+        for name in GATEWAYS[1:]:
+            self.start_gateway(name)
+        eventually(self.readings)
+        self.punctual("send", "PV-1.OUT", "1")
+
     def restore_gateways_after(self, change: Callable[[], object]) -> None:
         self.stop_gateways(*GATEWAYS)
         backups = shutil.copytree(self.machine("gateways"), self.scratch / "gateways")

@@ -25,15 +25,19 @@ void Renewals::tick(Instant now) {
 }
 
 wire::RenewalState Renewals::on_administrator(const wire::Renewal& renewal) {
-    learn(renewal.keys);
+    if (renewal.only_store) {
+        only_stored_ = std::max(only_stored_, renewal.keys);
+    } else {
+        learn(renewal.keys);
+    }
     if (!renewal.credential.empty()) credential_ = renewal.credential;
-    return {folder_, keys_, mesh_.key_progress()};
+    return {folder_, std::max(keys_, only_stored_), mesh_.key_progress()};
 }
 
 wire::Renewal Renewals::on_folder(wire::FolderSecrets folder) {
     folder_ = std::move(folder);
-    learn(folder_.keys);
-    return {keys_, std::exchange(credential_, {})};
+    if (folder_.keys != only_stored_) learn(folder_.keys);
+    return {std::max(keys_, only_stored_), std::exchange(credential_, {})};
 }
 
 }  // namespace punctual

@@ -29,6 +29,7 @@ private:
     Ring& ring_;
     MeshSide& mesh_;
     PlantKeys keys_;
+    PlantKeys only_stored_;  ///< An administrator wants them in the folder, and not yet in force.
     wire::FolderSecrets folder_;
     std::string credential_;  ///< On its way to the folder.
     Instant repeat_at_ = Instant::min();

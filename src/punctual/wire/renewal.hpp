@@ -10,7 +10,9 @@ namespace punctual::wire {
 struct Renewal {
     PlantKeys keys;
     std::string credential;  ///< The gateway's own, for its folder.
-    static auto fields(auto& self) { return std::tie(self.keys, self.credential); }
+    /// The keys are for the folder alone, until a later request, a peer or a restart puts them in force.
+    bool only_store = false;
+    static auto fields(auto& self) { return std::tie(self.keys, self.credential, self.only_store); }
 };
 
 /// As `net::CertificateFacts`.
@@ -36,7 +38,7 @@ struct FolderSecrets {
 
 struct RenewalState {
     FolderSecrets folder;
-    PlantKeys keys;                   ///< Those in force, which its folder may not have yet.
+    PlantKeys keys;                   ///< Its newest, which its folder may not have yet.
     std::optional<KeyProgress> mesh;  ///< Absent if its router can't change keys.
     static auto fields(auto& self) { return std::tie(self.folder, self.keys, self.mesh); }
 };
