@@ -53,5 +53,64 @@ TEST(QueuedReadings, AreNamedInTheMarkThatTheyCause) {
     EXPECT_FALSE(mark.blame);
 }
 
+/// A controller ends, as planned or not, while 50 readings wait for its program.
+class LeftInTheQueue : public testing::TestWithParam<bool>, protected Bench {
+protected:
+    void readings(int count) {
+        repeat(count, 50ms, [&](int) { sample(pressure); });
+    }
+    Seat& start() {
+        Seat& seat = add({pressure});
+        readings(200);
+        return seat;
+    }
+    static int left_without_a_queue() { return GetParam() ? 98 : 59; }
+    int left_after(Seat& seat) {
+        seat.controller.advance(now);
+        if (GetParam()) seat.controller.wind_up(now + 1s);
+        run_for(300ms);
+        seat.running = false;
+        return start().controller.status(pressure).budget_left;
+    }
+};
+
+TEST_P(LeftInTheQueue, TheyAreChargedToItsSuccessor) {
+    Seat& seat = start();
+    readings(1);
+    seat.controller.queued(pressure, 1);
+    readings(49);
+    const int left = left_after(seat);
+    EXPECT_LE(left, 50);
+    EXPECT_GE(left, left_without_a_queue() - 50);
+}
+
+TEST_P(LeftInTheQueue, AndSoAreTheMissesAmongThem) {
+    Seat& seat = start();
+    readings(1);
+    seat.controller.queued(pressure, 1);
+    readings(25);
+    repeat(4, 50ms, [&](int) { sample(pressure, std::nullopt); });
+    readings(24);
+    EXPECT_LE(left_after(seat), 46);
+}
+
+TEST_P(LeftInTheQueue, EvenIfTheyHaveMarkedTheFlow) {
+    Seat& seat = start();
+    seat.controller.queued(pressure, 1);
+    readings(150);
+    ASSERT_EQ(seat.state(pressure), FlowState::degraded);
+    EXPECT_LE(left_after(seat), 10);
+}
+
+TEST_P(LeftInTheQueue, ButNotOnceTheProgramHasTakenThem) {
+    Seat& seat = start();
+    seat.controller.queued(pressure, 1);
+    readings(49);
+    seat.controller.queued(pressure, 0);
+    EXPECT_EQ(left_after(seat), left_without_a_queue());
+}
+
+INSTANTIATE_TEST_SUITE_P(Readings, LeftInTheQueue, testing::Bool());
+
 }  // namespace
 }  // namespace punctual::controller_test

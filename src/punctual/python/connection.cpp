@@ -62,10 +62,17 @@ std::optional<Duration> Connection::commands_overdue_after() const {
 
 void Connection::review_inbox(Duration patience) {
     for (const Reading& reading : inbox_.take_expired()) plant.missed(reading);
-    for (const auto& [flow, before] : std::exchange(backlogs_, inbox_.backlogs(plant.now() - patience))) {
+    const Instant overdue = finishing_ ? never : plant.now() - patience;
+    for (const auto& [flow, before] : std::exchange(backlogs_, inbox_.backlogs(overdue))) {
         if (!backlogs_.contains(flow)) plant.queued(flow, 0);
     }
     for (const auto& [flow, readings] : backlogs_) plant.queued(flow, readings);
+}
+
+void Connection::finish() {
+    finishing_ = true;
+    review_inbox(0s);
+    plant.finish();
 }
 
 void Connection::on_resumed(Duration pause) {
@@ -86,6 +93,7 @@ void Connection::on_reading(const Reading& reading) {
     }
     if (reading.sent_after > resumed_) known.sent_in_pauses = 0;
     put(FlowReading{known.listed, reading, known.state});
+    if (finishing_) plant.queued(reading.flow, ++backlogs_[reading.flow]);
 }
 
 void Connection::on_status(const FlowStatus& status) {

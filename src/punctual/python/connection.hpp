@@ -27,6 +27,8 @@ public:
     [[nodiscard]] std::optional<Duration> commands_overdue_after() const;
     /// Tells the controller of the readings that have expired in the inbox, or have waited there for this long.
     void review_inbox(Duration patience);
+    /// The program takes no more readings, so the next controller is charged all that are in the inbox, or still come.
+    void finish();
     /// This thread has been paused with the program for so long.
     void on_resumed(Duration pause);
 
@@ -53,6 +55,7 @@ private:
     Inbox& inbox_;
     bool observer_;
     bool announcing_ = false;
+    bool finishing_ = false;
     std::map<FlowId, Known> flows_;
     std::map<Address, std::string> devices_;
     std::uint64_t version_ = 0;

@@ -60,7 +60,7 @@ void Session::serve(const client::Access& access, ControllerRole role, Duration 
         pause_while_program_hangs();
     });
     loop_->run();
-    connection.plant.finish();
+    connection.finish();
 }
 
 // This thread's heartbeats would keep the valves from a standby for as long as the program hangs. So it falls silent
