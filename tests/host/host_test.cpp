@@ -146,6 +146,18 @@ TEST(BootCounterFile, SaysWhenAFenceIsNotKept) {
     EXPECT_THROW(counter.write_fence(FlowId{3}, 90000), std::system_error);
 }
 
+TEST(BootCounterFile, StartsAfterAPowerCutInItsFirstWrite) {
+    const ScratchFolder scratch;
+    const auto path = scratch.path() / "1.boot";
+    ASSERT_EQ(BootCounterFile(path).read(), 0);
+    net::write_private_file(path, std::string(file_size(path), '\0'));
+    EXPECT_EQ(BootCounterFile(path).read(), 0);
+    // One that has held a fence is past its first write.
+    BootCounterFile(path).write_fence(FlowId{1}, 5);
+    net::write_private_file(path, std::string(file_size(path), '\0'));
+    EXPECT_THROW(BootCounterFile{path}, std::runtime_error);
+}
+
 TEST(BootCounterFile, RefusesToGuessAtADamagedValue) {
     const ScratchFolder scratch;
     net::write_private_file(scratch.path() / "1.boot", "punctual boot counter 1: 00000");

@@ -39,8 +39,8 @@ std::uint64_t number_at(std::string_view text, std::size_t place) {
 
 std::pair<std::uint64_t, Fences> read_counter(const std::filesystem::path& path) {
     std::string text = std::filesystem::exists(path) ? net::read_file(path) : "";
-    if (text.empty()) return {};
-    // A loss of power as a line is added can leave zeros in its place, or nothing.
+    // A loss of power as a line is added, the first one too, can leave zeros in its place, or nothing.
+    if (text.empty() || text == std::string(count_line(0, false).size(), '\0')) return {};
     text.erase(text.find_last_not_of('\0') + 1);
     const std::uint64_t count = number_at(text, text.find(": ") + 2);
     Fences fences;
@@ -92,8 +92,8 @@ BootCounterFile::BootCounterFile(const std::filesystem::path& path)
         throw std::runtime_error(fmt::format("{} is in use: that node is running already", path.string()));
     }
     std::tie(value_, fences_) = read_counter(path);
-    store(value_ + 1);
     if (value_ == 0) net::sync_folder_of(path);
+    store(value_ + 1);
 }
 
 void BootCounterFile::write(std::uint64_t value) {
