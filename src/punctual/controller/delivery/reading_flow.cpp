@@ -182,6 +182,7 @@ void ReadingFlow::on_replaced() {
     succession_.on_replaced();
     not_before_ = around().now;
     next_.reset();
+    queued_.forget_serials();
     waiting_.clear();
     first_offered_.reset();
     last_offered_.reset();
@@ -203,7 +204,7 @@ void ReadingFlow::settle(Lookout& lookout) {
             const Succession::Change change = succession_.settle(admission().has_promised());
             refund(change.given_back);
             if (change.to_save) save_again();
-            if (queued_ > 0 && 2 * queued_ >= budget_left()) backlog_at_ = around().now;
+            if (queued_.count() > 0 && 2 * queued_.count() >= budget_left()) backlog_at_ = around().now;
             await_rows();
             follow_exit(lookout);
             if (const std::optional<Instant> due = renewal()) lookout.passed(*due - renewal_lead);
@@ -319,13 +320,13 @@ void ReadingFlow::hand_over(const Arrival& arrival) {
     advance(arrival.serial + 1, arrival.sent_after);
     handed_over_ |= 1;
     losses_running_ = 0;
-    if (queued_ > 0 && queued_ < window_messages) ++queued_;
     follow_pace(arrival.sent_after, 1, arrival.serial);
     first_unmet_ = {arrival.serial + 1, arrival.sent_after + pace().present(),
                     keeps_period ? arrival.sent_after + spec().period : never};
     count_on_time(arrival.sent_after, delay);
     if (admission().admitted()) silence().add_on_time(sent, spec());
     const bool promised = sent.latest >= admission().admitted_from() && sent.earliest <= admission().admitted_until();
+    queued_.on_handed_over(arrival.serial, promised);
     around().notices.emplace_back(
         DueReading{{arrival.flow, arrival.serial, arrival.payload, now, arrival.sent_after, arrival.uncertainty,
                     around().own_time_of_day(arrival.sent_after), expires, sent.latest, promised}});
@@ -419,7 +420,7 @@ Instant ReadingFlow::budget_lasts_until() const {
 Instant ReadingFlow::budget_lasts_until(Duration closest) const {
     // An alarm's first and a new life's may both come at once. The smallest budget has no room to allow for that.
     const int second_at_once = may_burst(spec()) && budget() > 2 ? 1 : 0;
-    return may_exceed_at(budget_left() - second_at_once - queued_, closest);
+    return may_exceed_at(budget_left() - second_at_once - queued_.count(), closest);
 }
 
 Instant ReadingFlow::may_exceed_at(int misses, Duration closest) const {
@@ -573,12 +574,15 @@ std::optional<Instant> ReadingFlow::renewal() const {
 }
 
 Unsaved ReadingFlow::unsaved_at(Duration spacing) const {
-    if (!may_promise() && (!admission().has_promised() || settled_until_ > admission().admitted_until())) return {};
+    const auto in_queue = static_cast<int>(owed());
+    if (!may_promise() && (!admission().has_promised() || settled_until_ > admission().admitted_until()))
+        return {in_queue, in_queue};
     // A mark ends what can still turn out to have been promised.
     const std::int64_t before_mark =
         may_promise() ? window_messages : (admission().admitted_until() - settled_until_) / fastest_pace() + 2;
     const auto lost_in = [&](Duration silence) {
-        return static_cast<int>(std::min({before_exit(spacing), silence / spacing + 1 + many_waiting(), before_mark}));
+        return in_queue +
+               static_cast<int>(std::min({before_exit(spacing), silence / spacing + 1 + many_waiting(), before_mark}));
     };
     return {lost_in(notice), lost_in(around().now < settled_until_ + usual_silence ? unsaved_at_a_stop : notice)};
 }
@@ -598,6 +602,13 @@ std::optional<Serial> ReadingFlow::complete(SavedBudget& saving) {
             saving.own.open = {.from = *next_,
                                .length = notice + (many_waiting() > 0 ? patience() : 0us),
                                .least_gap = saving.own.open->least_gap};
+        }
+        if (const Serial in_queue = owed(); in_queue > 0) {
+            Exposure& open = *saving.own.open;
+            open.from -= in_queue;
+            open.length += spec().deadline + notice;
+            open.placed = false;
+            open.anchor.reset();
         }
     }
     return succession_.complete(saving, may_promise());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "punctual/controller/delivery/pause_watch.hpp"
+#include "punctual/controller/delivery/queued_readings.hpp"
 #include "punctual/controller/flow.hpp"
 #include "punctual/controller/history.hpp"
 #include "punctual/controller/standby/succession.hpp"
@@ -19,7 +20,7 @@ public:
     [[nodiscard]] FlowStatus status() const override;
     /// It expired on its way to the application.
     void on_withheld(const Reading& reading);
-    void set_queued(int readings) { queued_ = std::max(readings, 0); }
+    void set_queued(int readings) { queued_.set(readings); }
     /// The stored readings that could show that an assumed miss did not happen. Its exposures take turns.
     std::optional<HistoryQuery> rows_wanted();
     void on_rows(const std::vector<HistoryRow>& rows);
@@ -73,6 +74,7 @@ private:
     [[nodiscard]] Unsaved unsaved_at(Duration spacing) const;
     /// The readings that wait behind a gap, if they are enough to be worth a checkpoint.
     [[nodiscard]] std::int64_t many_waiting() const;
+    [[nodiscard]] Serial owed() const { return queued_.owed(next_.value_or(0), succession_.missed()); }
     /// The time until `end` in which readings from `next_` on, no closer than this, may have been promised.
     [[nodiscard]] Exposure exposure_until(Instant end, Duration closest) const;
     /// How old a reading may be and still be expected.
@@ -128,7 +130,7 @@ private:
     std::uint64_t handed_over_ = 0;
     /// How often news has shown a loss, since the last reading on time. One outage shows once, however long it was.
     std::int64_t losses_running_ = 0;
-    int queued_ = 0;                ///< Readings that count as on time, but may yet expire in the application's queue.
+    QueuedReadings queued_;
     std::vector<Waiting> waiting_;  ///< By serial.
     std::optional<Offered> first_offered_;
     std::optional<Offered> last_offered_;

@@ -43,6 +43,7 @@ public:
     [[nodiscard]] int spent() const { return missed_.count() + further_; }
     /// The part of `spent` that nothing has shown to have happened.
     [[nodiscard]] int assumed() const { return missed_.assumed(record_) + further_; }
+    [[nodiscard]] const MissedReadings& missed() const { return missed_; }
     [[nodiscard]] SendingRecord& record() { return record_; }
     [[nodiscard]] const SendingRecord& record() const { return record_; }
 
