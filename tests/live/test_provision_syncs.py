@@ -1,9 +1,10 @@
-"""What `provision` has written outlasts a power cut, on a disk that keeps only what was synced."""
+"""What the commands write outlasts a power cut, on a disk that keeps only what was synced."""
 import os
 import re
+import shutil
 from pathlib import Path
 
-from live_plant import LiveTest
+from live_plant import LiveTest, ServingTest
 
 
 def unsynced(trace: str) -> set[Path]:
@@ -30,3 +31,17 @@ class ProvisionSyncs(LiveTest):
                   "--addresses", self.write_addresses())
         self.assertIn("PT-1.device", trace.read_text())
         self.assertEqual({path for path in unsynced(trace.read_text()) if path.is_relative_to(self.scratch)}, set())
+
+
+class ClientSyncs(ServingTest):
+    def test_a_clients_note_of_added_gateways_is_on_the_disk(self) -> None:
+        self.run_plant()
+        access = shutil.copytree(self.state / "clients/operator", self.scratch / "access")
+        with open(self.plant / "devices.csv", "a") as devices:
+            devices.write("GW-4,gateway,5,10\n")
+        self.punctual("apply", self.plant, "--watch", "6")
+        trace = self.scratch / "trace"
+        self.call("strace", "-ff", "-y", "-s", "0", "-o", trace, "-e", "trace=rename,write,fsync,fdatasync",
+                  os.environ["PUNCTUAL"], "watch", "--for", "2", "--access", access)
+        writer = next(text for file in self.scratch.glob("trace.*") if "added-gateways" in (text := file.read_text()))
+        self.assertEqual({path for path in unsynced(writer) if path.is_relative_to(access)}, set())
