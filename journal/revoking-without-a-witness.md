@@ -1,7 +1,7 @@
 # Revocations that a gateway cannot know of
 
-Two cases are left in which a revoked client is served. In each, the gateway sees exactly what it would see if nobody had been revoked. So it must serve the client in both worlds or in neither, and no design keeps both promises.
-Either could be closed by serving nobody. That is a choice, and these are the reasons against it.
+There are two cases in which a revoked client could be served. In each, the gateway sees exactly what it would see if nobody had been revoked. So it must serve the client in both worlds or in neither, and no design keeps both promises.
+The first is left open, and the second is closed by serving nobody.
 
 ## A gateway that is cut off
 
@@ -21,8 +21,11 @@ Their folders are the same whether or not something was revoked after the backup
 
 | option | verdict |
 |---|---|
-| Serve nobody until the state folder has spoken | Not built. It closes the hole if the state folder is current. But a plant that was only moved to new machines would stop, and one whose state folder was lost in the same fire could never be read again |
+| Remind them with the next command from the state folder | The first design. Until then they served the client |
 | Keep a record outside each gateway's folder | Not built. It helps only on the same machine and as the same user |
-| Remind them with the next command from the state folder (kept) | Until then they serve the client |
+| Serve nobody until the state folder has spoken (kept) | A plant that was only moved to new machines waits too. One whose state folder was lost in the same fire needs the operator's word |
 
-The fault model allows one restored disk at a time, and the manual has the step that avoids the hole: copy `revoked.txt` and `renewed.keys` first.
+A gateway that finds itself a copy makes the file `revoked.unsure`. It removes it when an administrator has named the revoked clients, or a peer without that file has answered a poll. Deleting it is the operator's word.
+It is not part of `folder.mark`, since a folder that stayed a copy would give its store a new id at every start. A gateway inside a state folder reads that folder's list, and a drill waits for nobody.
+
+A state folder that has gone back too, with no record outside it, knows no better. Nor does a gateway that starts from its first folder.

@@ -4,7 +4,6 @@ import signal
 from collections.abc import Callable
 from pathlib import Path
 
-from known_issue import equal_to, expect_known_issue
 from live_plant import FLOWS, GATEWAYS, eventually
 from spread_plant import SpreadTest
 
@@ -74,9 +73,12 @@ class RetiredKeys(SpreadTest):
         self.stop_gateways(*GATEWAYS)
         shutil.rmtree(self.machine("gateways"))
         shutil.copytree(backups, self.machine("gateways"))
+        self.start_restored_gateways()
+
+    def start_restored_gateways(self) -> None:
         for name in GATEWAYS:
             self.start_gateway(name)
-        eventually(self.readings)
+        eventually(lambda: "has started from a backup" in self.punctual("watch", "--for", "1", status=3))
 
     def test_gateways_that_are_all_restored_get_revocations_and_keys_back_from_the_state_folder(self) -> None:
         self.spread()
@@ -88,12 +90,24 @@ class RetiredKeys(SpreadTest):
         keys = self.machine("gateways/GW-1/renewed.keys")
         eventually(lambda: keys.exists() and keys.read_bytes() == (self.state / "renewed.keys").read_bytes())
 
-    def test_known_issue_gateways_that_are_all_restored_serve_a_revoked_client_until_then(self) -> None:
+    def test_gateways_that_are_all_restored_serve_no_revoked_client_even_after_a_restart(self) -> None:
         self.spread()
         client = self.punctual("credential", "historian").strip()
         self.restore_gateways_after(lambda: self.punctual("credential", "historian", "--revoke"))
-        is_served = any(self.readings("--access", client) for _ in range(10))
-        expect_known_issue(is_served, right=equal_to(False), at_worst=equal_to(True))
+        self.assertFalse(self.readings("--access", client))
+        self.stop_gateways(*GATEWAYS)
+        self.start_restored_gateways()
+        self.assertFalse(self.readings("--access", client))
+        self.punctual("renew")
+        eventually(self.readings)
+        self.assertFalse(self.readings("--access", client))
+
+    def test_gateways_that_are_all_restored_serve_on_the_operators_word(self) -> None:
+        self.spread()
+        self.restore_gateways_after(lambda: None)
+        self.machine("gateways/GW-2/revoked.unsure").unlink()
+        eventually(self.readings)
+        eventually(lambda: not list(self.machine("gateways").glob("*/revoked.unsure")))
 
     def test_a_device_is_not_called_removed_while_the_mesh_has_a_hop_key_that_it_knows(self) -> None:
         self.spread()

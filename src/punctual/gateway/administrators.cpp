@@ -16,7 +16,10 @@ bool Administrators::on_bytes(Instant now, LinkId link, ByteView bytes) {
                    [&](const wire::Renewal& renewal) {
                        gateway_.outlet.send(link, gateway_.renewals.on_administrator(renewal));
                    },
-                   [&](const wire::Revoked& revoked) { gateway_.revocations.revoke(now, revoked.names); },
+                   [&](const wire::Revoked& revoked) {
+                       gateway_.revocations.revoke(now, revoked.names);
+                       gateway_.revocations.set_unsure(false);
+                   },
                    [&](const wire::DirectoryUpdate& update) {
                        if (update.directory.version > gateway_.directory.stamp().version)
                            gateway_.adopt(now, update.directory);

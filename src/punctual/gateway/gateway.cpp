@@ -129,6 +129,10 @@ void Gateway::on_radio_link(Instant now, bool up) { logic_->wired.on_radio_link(
 
 void Gateway::revoke(Instant now, const std::vector<std::string>& names) { logic_->wired.revoke(now, names); }
 
+void Gateway::set_unsure(bool unsure) { logic_->wired.set_unsure(unsure); }
+
+bool Gateway::is_unsure() const { return logic_->wired.is_unsure(); }
+
 wire::Revoked Gateway::revoked() const { return logic_->wired.revoked(); }
 
 void Gateway::follow(Instant now, const Directory& given) { logic_->wired.follow(now, given); }

@@ -54,6 +54,9 @@ public:
     /// Turns the clients of these names away for good, here and at every other gateway.
     void revoke(Instant now, const std::vector<std::string>& names);
     [[nodiscard]] wire::Revoked revoked() const;
+    /// An unsure gateway serves no client until a peer that is sure, or an administrator, has named the revoked ones.
+    void set_unsure(bool unsure);
+    [[nodiscard]] bool is_unsure() const;
     /// Takes the lists that have been put in its folder, or else shows `trouble`.
     void follow(Instant now, const Directory& given);
     wire::Renewal follow(wire::FolderSecrets secrets);

@@ -16,6 +16,7 @@ void ReadQuorum::renew(Instant now) {
 void ReadQuorum::on_answer(Instant now, Address peer, const wire::PollAnswer& answer) {
     if (answer.poll_sent_at > now) return;
     answers_[peer] = answer;
+    unsure_ = unsure_ && answer.unsure;
     has_answered_ = has_answered_ || answer.whole || current_to(now) != Instant::min();
 }
 

@@ -25,9 +25,14 @@ public:
     void poll(Instant now, Address peer) { ring_.send(peer, wire::Poll{now}); }
     /// Polls often enough that the lease outlasts a round trip of 1.5 s.
     void renew(Instant now);
-    void on_poll(Address peer, const wire::Poll& poll) { ring_.send(peer, wire::PollAnswer{poll.sent_at, whole()}); }
+    void on_poll(Address peer, const wire::Poll& poll) {
+        ring_.send(peer, wire::PollAnswer{poll.sent_at, whole(), unsure_});
+    }
     void on_answer(Instant now, Address peer, const wire::PollAnswer& answer);
 
+    /// As in `PollAnswer`. The answer of a peer that is sure ends it.
+    void set_unsure(bool unsure) { unsure_ = unsure; }
+    [[nodiscard]] bool is_unsure() const { return unsure_; }
     [[nodiscard]] bool whole() const { return whole_(); }
     /// Instant::min() if no quorum has answered since the start.
     [[nodiscard]] Instant current_to(Instant now) const;
@@ -44,6 +49,7 @@ private:
     std::function<bool()> whole_;
     Instant polled_at_ = Instant::min();
     bool has_answered_ = false;
+    bool unsure_ = false;
     std::map<Address, wire::PollAnswer> answers_;
 };
 

@@ -10,6 +10,9 @@ constexpr const char* revoked_note = "revoked";
 constexpr const char* revoked_text = "this client's credential has been revoked";
 constexpr const char* no_quorum_text =
     "it hears too few gateways that have caught up to know which clients are revoked";
+constexpr const char* unsure_text =
+    "every gateway has started from a backup, and may lack later revocations: run `punctual renew` where the state "
+    "folder is, or if that is lost, delete revoked.unsure in a gateway's folder";
 /// Above a controller's first messages in the largest plant. A client that is turned away says all again.
 constexpr std::size_t most_held_bytes = 1 << 20;
 /// Every link waits for a moment, which is no trouble to report.
@@ -36,9 +39,13 @@ void Revocations::revoke(Instant now, const std::vector<std::string>& names) {
     gateway_.clients.turn_away_if(now, std::bind_front(&Revocations::has, this), revoked_text);
 }
 
+Instant Revocations::known_to(Instant now) const {
+    return gateway_.quorum.is_unsure() ? Instant::min() : gateway_.quorum.current_to(now);
+}
+
 void Revocations::on_client_link(Instant now, Clients::Client& client) {
     if (has(client.peer)) return Clients::turn_away(now, client, revoked_text);
-    if (client.peer.needs_no_quorum || gateway_.quorum.current_to(now) >= now) return;
+    if (client.peer.needs_no_quorum || known_to(now) >= now) return;
     waiting_[client.link] = {now};
     gateway_.quorum.poll(now);
 }
@@ -57,7 +64,7 @@ bool Revocations::hold(Instant now, Clients::Client& client, ByteView message) {
 }
 
 void Revocations::let_in(Instant now) {
-    const Instant current_to = gateway_.quorum.current_to(now);
+    const Instant current_to = known_to(now);
     for (auto each = waiting_.begin(); each != waiting_.end();) {
         const auto next = std::next(each);
         if (each->second.since <= current_to) {
@@ -82,7 +89,7 @@ void Revocations::tick(Instant now) {
     }
     if (readers.empty()) return;
     gateway_.quorum.renew(now);
-    if (gateway_.quorum.current_to(now) > now - ReadQuorum::lease) return;
+    if (known_to(now) > now - ReadQuorum::lease) return;
     for (const LinkId link : readers) Clients::turn_away(now, *gateway_.clients.find(link), no_quorum_text);
 }
 
@@ -90,7 +97,9 @@ std::string Revocations::obstacle(Instant now, std::optional<LinkId> link) const
     const auto waits_long = [&](const auto& entry) {
         return link.value_or(entry.first) == entry.first && now - entry.second.since >= usual_wait;
     };
-    return std::ranges::any_of(waiting_, waits_long) ? no_quorum_text : "";
+    if (std::ranges::none_of(waiting_, waits_long)) return {};
+    const bool hears_enough = gateway_.quorum.current_to(now) != Instant::min();
+    return hears_enough && gateway_.quorum.is_unsure() ? unsure_text : no_quorum_text;
 }
 
 bool Revocations::saved() const { return gateway_.log.has_saved(revoked_note); }

@@ -35,6 +35,7 @@ public:
 
     /// Turns these clients away from now on, and tells the disk and the peers.
     void revoke(Instant now, const std::vector<std::string>& names);
+    void set_unsure(bool unsure) { gateway_.quorum.set_unsure(unsure); }
     void on_client_link(Instant now, Clients::Client& client);
     /// Returns false if the client has been let in, and the message is the caller's to handle.
     bool hold(Instant now, Clients::Client& client, ByteView message);
@@ -55,6 +56,8 @@ private:
         std::size_t bytes = 0;
     };
 
+    /// Up to when it knows every revocation.
+    [[nodiscard]] Instant known_to(Instant now) const;
     [[nodiscard]] bool has(const Peer& client) const { return names_.contains(revoked_name(client.name)); }
 
     Neighbours gateway_;

@@ -355,6 +355,10 @@ void WiredSide::revoke(Instant now, const std::vector<std::string>& names) {
     parts_->advance(now);
 }
 
+void WiredSide::set_unsure(bool unsure) { parts_->revocations.set_unsure(unsure); }
+
+bool WiredSide::is_unsure() const { return parts_->quorum.is_unsure(); }
+
 wire::Revoked WiredSide::revoked() const {
     return {parts_->revocations.names(), parts_->quorum.has_answered() ? wire::Folder::own : parts_->config.folder};
 }

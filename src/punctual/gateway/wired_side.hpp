@@ -72,6 +72,9 @@ public:
     /// Turns the clients of these names away for good, here and at every other gateway.
     void revoke(Instant now, const std::vector<std::string>& names);
     [[nodiscard]] wire::Revoked revoked() const;
+    /// An unsure gateway serves no client until a peer that is sure, or an administrator, has named the revoked ones.
+    void set_unsure(bool unsure);
+    [[nodiscard]] bool is_unsure() const;
     /// The lists in its folder have changed.
     void follow(Instant now, const Directory& given);
     /// Tells it which keys and certificates its folder has. Returns what the folder should have.

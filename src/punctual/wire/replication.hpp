@@ -130,7 +130,9 @@ struct Poll {
 struct PollAnswer {
     Instant poll_sent_at;
     bool whole = false;  ///< The sender's disk lacks nothing that it has ever confirmed.
-    static auto fields(auto& self) { return std::tie(self.poll_sent_at, self.whole); }
+    /// Its folder is from a backup, and it has heard of revocations only from others like it.
+    bool unsure = false;
+    static auto fields(auto& self) { return std::tie(self.poll_sent_at, self.whole, self.unsure); }
 };
 
 /// How a gateway's checkpoints stand. It is sent when a link comes up, when it or the directory changes, and in answer

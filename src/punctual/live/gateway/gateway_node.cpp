@@ -70,6 +70,16 @@ void keep_place(const fs::path& file, const Buffer& place) {
     }
 }
 
+/// The revoked clients of the state folder that this gateway's folder is in, if it is in one.
+std::optional<std::set<std::string>> revoked_above(const fs::path& folder) {
+    try {
+        if (!exists(folder / "../.." / numbering_file)) return std::nullopt;
+        return read_revoked(folder / "../.." / revoked_file);
+    } catch (const BadInput&) {
+        return std::nullopt;
+    }
+}
+
 }  // namespace
 
 GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const GatewaySetup& setup,
@@ -106,6 +116,7 @@ GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const
                {{setup.gateway.address, setup.hardware, host::random_value<std::uint64_t>()}, setup.plant_key},
                {radios_.radios(), boot_counter_, wire_, store_, jobs_, *this, *this}) {
     gateway_.revoke(clock.now(), marked_.names);
+    doubt_revocations();
     gateway_.follow(secrets_.read());
     keep_mark();
     radios_.serve(gateway_);
@@ -275,7 +286,19 @@ void GatewayNode::follow_secrets() {
     waker_.enter([&](Instant /*now*/) { secrets_.write(gateway_.follow(secrets)); });
 }
 
+void GatewayNode::doubt_revocations() {
+    bool unsure = marked_.folder == wire::Folder::copied && !fs::exists(folder_ / drill_file);
+    if (const auto names = unsure ? revoked_above(folder_) : std::nullopt) {
+        gateway_.revoke(waker_.clock().now(), {names->begin(), names->end()});
+        unsure = false;
+    }
+    if (unsure) unsure_file_.make();
+    gateway_.set_unsure(unsure || unsure_file_.was_there());
+}
+
 void GatewayNode::read_revocations() {
+    if (unsure_file_.is_deleted()) gateway_.set_unsure(false);
+    if (!gateway_.is_unsure()) unsure_file_.remove();
     try {
         const std::set<std::string> names = read_revoked(folder_ / revoked_file);
         waker_.enter([&](Instant now) { gateway_.revoke(now, {names.begin(), names.end()}); });

@@ -11,6 +11,7 @@
 #include "punctual/live/gateway/metrics.hpp"
 #include "punctual/live/gateway/secrets_keeper.hpp"
 #include "punctual/live/gateway/setup_watch.hpp"
+#include "punctual/live/gateway/unsure_file.hpp"
 #include "punctual/live/process/supervisor_link.hpp"
 #include "punctual/live/provisioning/gateway_setup.hpp"
 #include "punctual/store/sqlite_store.hpp"
@@ -56,6 +57,7 @@ private:
     void follow_folder();
     void follow_links();
     void follow_secrets();
+    void doubt_revocations();
     void read_revocations();
     void keep_mark();
     void read_limit();
@@ -70,6 +72,7 @@ private:
     SupervisorLink& supervisor_;
     SetupWatch setup_;
     SecretsKeeper secrets_;
+    UnsureFile unsure_file_{folder_};
     std::string list_trouble_;  ///< Why its list of revoked clients can't be read.
     std::string limit_trouble_;
     std::set<std::string> turned_away_;

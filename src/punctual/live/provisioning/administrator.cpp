@@ -128,6 +128,10 @@ void Administrator::exchange(const wire::FromAdministrator& request, const std::
 
 void Administrator::on_link_up(Instant /*now*/, LinkId link, const Peer& peer) {
     links_[link] = {peer.name};
+    // Even if there are none: gateways that have all been restored wait to hear it.
+    Buffer message;
+    wire_.send(link,
+               encode_message<wire::FromAdministrator>(message, wire::Revoked{{revoked_.begin(), revoked_.end()}}));
     if (!request_.empty()) send_request(link);
 }
 
@@ -137,10 +141,8 @@ void Administrator::send_request(LinkId link) {
 }
 
 bool Administrator::remind(LinkId link, const wire::Lists& lists) {
-    if (std::ranges::includes(lists.revoked, revoked_) && lists.keys >= keys_) return false;
+    if (lists.keys >= keys_) return false;
     Buffer message;
-    wire_.send(link,
-               encode_message<wire::FromAdministrator>(message, wire::Revoked{{revoked_.begin(), revoked_.end()}}));
     wire_.send(link, encode_message<wire::FromAdministrator>(message, wire::Renewal{keys_}));
     wire_.send(link, encode_message<wire::FromAdministrator>(message, wire::ListsRequest{}));
     return true;
