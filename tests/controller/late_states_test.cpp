@@ -154,7 +154,7 @@ TEST_P(OldPace, StaysOverRateUntilItKeepsItsRate) {
 }
 
 // The device takes up to a second to read its new file, and keeps its old pace until then.
-TEST_F(LateStates, KnownIssueASensorWhosePeriodGrowsIsMarkedOverRate) {
+TEST_F(LateStates, ASensorWhosePeriodGrowsIsNotMarked) {
     FlowSpec& spec = spec_of(level);
     spec.period = spec.min_period = 50ms;
     const Seat& seat = add({level});
@@ -168,8 +168,7 @@ TEST_F(LateStates, KnownIssueASensorWhosePeriodGrowsIsMarkedOverRate) {
     repeat(20, 50ms, reading);
     repeat(60, 1s, [&](int i) { i > 0 && i % 5 == 0 ? reading(i) : prove(level); });
     EXPECT_EQ(seat.state(level), FlowState::admitted);
-    for (const FlowStatus& mark : seat.marks(level)) EXPECT_EQ(mark.cause, Cause::over_rate) << mark.reason;
-    expect_known_issue(seat.marks(level).size(), {.right = Eq(0U), .at_worst = Eq(1U)});
+    EXPECT_THAT(seat.marks(level), testing::IsEmpty());
 }
 
 TEST_F(LateStates, ASlowSensorIsMarkedInTimeIfDiskAndWireExceedItsDeadlineOnlyTogether) {

@@ -94,7 +94,18 @@ void Flow::change(const FlowSpec& wanted) {
         granted.deadline = spec_.deadline;
         granted.q = spec_.q;
     }
+    if (keeps_old_pace(wanted)) {
+        wanted_ = wanted;
+        granted.min_period = spec_.min_period;
+    }
     if (granted != spec_) adopt(granted);
+}
+
+bool Flow::keeps_old_pace(const FlowSpec& wanted) {
+    const bool slows = wanted.direction == Direction::up && wanted.min_period > spec_.min_period;
+    slowed_at_ = slows ? std::min(slowed_at_, around_.now) : never;
+    if (slows && around_.now >= slowed_at_ + timing::time_to_slow_down) slowed_at_ = never;
+    return slowed_at_ != never;
 }
 
 std::string Flow::obstacle(const FlowSpec& wanted) const {

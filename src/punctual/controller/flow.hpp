@@ -190,6 +190,8 @@ private:
     [[nodiscard]] Diagnosis diagnose() const;
 
     void write_row(const FlowStatus& status, Instant when);
+    /// Whether a sensor may not have read of its longer `min_period` yet, so that the old one still has to count.
+    bool keeps_old_pace(const FlowSpec& wanted);
     void adopt(const FlowSpec& spec);
     void on_counted(std::int64_t messages, std::int64_t misses);
     [[nodiscard]] int spent() const { return std::max(charged(), past_is_unknown() ? budget_ : 0); }
@@ -226,6 +228,7 @@ private:
     Instant ready_until_ = long_ago;
     std::uint64_t stamp_ = 0;
     std::optional<FlowSpec> wanted_;
+    Instant slowed_at_ = never;
     std::string change_waiting_;
     std::string change_refused_;
     Serial last_note_ = 0;

@@ -43,4 +43,7 @@ inline constexpr Duration way_down_gap = 1s;
 /// The controller forgets a way down after two repeats are missing, and half the time to a third.
 inline constexpr Duration way_down_life = way_down_gap * 5 / 2;
 
+/// A controller allows for a sensor's former `min_period` this long, since the device reads its file a little later.
+inline constexpr Duration time_to_slow_down = 3s;
+
 }  // namespace punctual::timing

@@ -60,12 +60,15 @@ void Reporter::on_proof_sent(Instant now, Verdict verdict) {
     proved_at_ = now;
     if (now >= follow_up_.earliest) follow_up_ = {};
     silence_ = carrier_.is_shaky(now) ? std::min(longest_silence_, shaky_silence) : longest_silence_;
+    if (now < former_.until) silence_ = std::min(silence_, former_.longest_silence);
     // The air is short, and there is no lease to keep. It is said twice first.
     if (verdict == Verdict::shed && told_verdict_ == verdict) silence_ = shed_silence;
     told_verdict_ = verdict;
 }
 
 void Reporter::change(const FlowSpec& flow) {
+    if (flow_.min_period > 0us && flow.min_period > flow_.min_period)
+        former_ = {longest_silence_, proved_at_ + 2 * timing::time_to_slow_down};
     flow_ = flow;
     longest_silence_ = timing::heartbeat_gap;
     urgent_ = false;

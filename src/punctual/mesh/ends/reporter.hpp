@@ -89,6 +89,11 @@ private:
     Random& random_;
     Duration longest_silence_{};
     Duration silence_{};  ///< The most after the last proof.
+    /// For as long as a controller may charge silence at the flow's former `min_period`.
+    struct {
+        Duration longest_silence{};
+        Instant until = Instant::min();
+    } former_;
     Instant opened_at_;
     Instant proved_at_;
     Window follow_up_;  ///< For the news that a slow flow owes after each reading.
