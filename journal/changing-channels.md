@@ -56,6 +56,9 @@ of 16 marked none. Both took 26 s or less. On Marrowind-1000 the latter took 48 
 The tests' plant of 30 devices passed on ten seeds. On a build shortly before, one seed of six had two flows marked for weak
 links in each of the two tests that replace most channels.
 
+With channels that differ by 12 dB, seeds 1 to 6 of that plant had 23, 1, 1, 9, 1 and 1 flows marked. Three guesses that were more cautious only for links with such a spread gave 37, 30 and 42 in all, against
+those 36, and seed 1 had its 23 with each. So no guess was kept: only measuring will do.
+
 ## Left open
 
 - Links should be measured on added channels. The late survey that newcomers take could do that, a few devices at a time.

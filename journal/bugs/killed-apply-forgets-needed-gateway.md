@@ -8,4 +8,4 @@
 
 **Cost:** none.
 
-**Test.** No test yet. The tester's script showed the bug in three runs of three before the fix, and did not when it was run again.
+**Test.** The end of `test_one_stays_if_a_flow_loses_its_promise_without_it`. The tester's script showed the bug in three runs of three before the fix, and did not when it was run again.

@@ -4,7 +4,8 @@
 
 **Cause.** A new disk does not count as whole without a majority (`ReadQuorum::current_to`), and a gateway that hears no whole disk is not ready (`WiredSide::Parts::obstacle`).
 
-**Fix.** None yet.
+**Fix.** None yet. Letting two founders vouch for each other was rejected on paper. Say that A, C and D have run and revoked a client, and B has never started. A gets a new machine with its first folder, and meets only B.
+Those two have the very disks of this bug, and would serve that client after the loss of a single disk. Only the operator's word could tell the cases apart, and starting a third gateway is no harder than giving it.
 
 **Cost:** none.
 
