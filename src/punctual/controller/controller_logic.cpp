@@ -270,9 +270,7 @@ void Controller::Logic::put_in_force(Directory next) {
     directory = std::move(next);
     around.gateways.on_directory(directory);
     flows.set_directory(directory);
-    if (mirror_) {
-        for (const RemovedFlow& removed : directory.past.flows) mirror_->forget(removed.id);
-    }
+    if (mirror_) mirror_->set_directory(directory);
     around.gateway_states.set_directory(around.now, directory);
     around.notices.emplace_back(control::DirectoryChange{});
 }

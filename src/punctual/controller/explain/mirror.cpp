@@ -1,6 +1,7 @@
 #include "punctual/controller/explain/mirror.hpp"
 
 #include "punctual/controller/explain/hearsay.hpp"
+#include "punctual/core/names.hpp"
 #include "punctual/wire/peer_clock.hpp"
 
 namespace punctual::control {
@@ -18,10 +19,6 @@ constexpr Duration longest_stall = keeper_silence - 2 * beat_period;
 constexpr Duration slowest_way = 2 * hearsay_life;
 // A mark is dated by the beat before it.
 constexpr Duration lasting_mark = shortest_mark + beat_period;
-
-int authority(const wire::StatedStatus& stated) {
-    return stated.in_charge ? 2 : static_cast<int>(stated.state != number(FlowState::pending));
-}
 
 bool is_left(const wire::StatedStatus& stated) {
     return stated.state == number(FlowState::closed) || stated.cause == number(Cause::other_controller);
@@ -53,6 +50,28 @@ std::vector<wire::StatedStatus> StatusFeed::take() {
 
 Mirror::Mirror(Instant now) : reviewed_(now), deaf_since_(now), listening_until_(now + listening_time) {}
 
+void Mirror::set_directory(const Directory& directory) {
+    for (const RemovedFlow& removed : directory.past.flows) taken_.erase(removed.id);
+    std::map<std::string, std::vector<FlowId>> valves;
+    for (const auto& [name, loop, spec] : directory.flows) {
+        if (!loop.empty() && spec.direction == Direction::down) valves[folded(loop)].push_back(spec.id);
+    }
+    valves_of_loop_.clear();
+    for (const auto& [name, loop, spec] : directory.flows) {
+        for (const FlowId valve : valves[folded(loop)]) valves_of_loop_.emplace(spec.id, valve);
+    }
+}
+
+Mirror::Authority Mirror::authority(std::uint64_t keeper, const wire::StatedStatus& stated) const {
+    if (stated.in_charge) return Authority::in_charge;
+    if (stated.state == number(FlowState::pending)) return Authority::undecided;
+    const auto known = keepers_.find(keeper);
+    if (known == keepers_.end() || known->second.valves.empty()) return Authority::decided;
+    const auto [first, last] = valves_of_loop_.equal_range(stated.flow);
+    const auto has = [&](const auto& valve) { return known->second.valves.contains(valve.second); };
+    return std::any_of(first, last, has) ? Authority::has_a_valve_of_the_loop : Authority::has_a_valve;
+}
+
 bool Mirror::heard(Instant now, const wire::Statuses& statuses) {
     late_ = statuses.sent_after < now - hearsay_life;
     if (!late_) {
@@ -67,6 +86,10 @@ bool Mirror::heard(Instant now, const wire::Statuses& statuses) {
 
 bool Mirror::take(Instant now, std::uint64_t keeper, const wire::StatedStatus& stated) {
     if (stated.state > number(FlowState::closed) || stated.cause >= number(Cause::count)) return false;
+    if (const auto speaker = keepers_.find(keeper); speaker != keepers_.end() && !late_) {
+        speaker->second.valves.erase(stated.flow);
+        if (stated.in_charge) speaker->second.valves.insert(stated.flow);
+    }
     const auto known = taken_.find(stated.flow);
     if (known != taken_.end()) {
         Taken& taken = known->second;
@@ -75,7 +98,8 @@ bool Mirror::take(Instant now, std::uint64_t keeper, const wire::StatedStatus& s
             const auto holder = keepers_.find(taken.keeper);
             const bool speaks = late_ ? now - taken.heard <= listening_time
                                       : holder != keepers_.end() && holder->second.heard > now - keeper_pause;
-            if (is_left(stated) || (speaks && authority(stated) <= authority(taken.stated))) return false;
+            if (is_left(stated) || (speaks && authority(keeper, stated) <= authority(taken.keeper, taken.stated)))
+                return false;
         } else if (stated.serial < taken.stated.serial) {
             return false;
         } else if (stated.serial == taken.stated.serial && taken.doubted == late_ && !is_left(stated)) {
@@ -131,7 +155,8 @@ const Mirror::Taken* Mirror::believed(FlowId flow) const {
     const auto found = taken_.find(flow);
     if (found == taken_.end()) return nullptr;
     // A keeper that has yet to decide a sensor's flow takes nothing away from the observer's own judgement.
-    if (const auto told = told_.find(flow); told != told_.end() && authority(found->second.stated) == 0) {
+    if (const auto told = told_.find(flow);
+        told != told_.end() && authority(found->second.keeper, found->second.stated) == Authority::undecided) {
         const FlowStatus& shown = told->second.status;
         const bool judged = shown.state != FlowState::pending && shown.cause != Cause::other_controller;
         if (judged && !told->second.speaker) return nullptr;

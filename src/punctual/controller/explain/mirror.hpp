@@ -6,6 +6,7 @@
 
 #include "punctual/controller/promise/terms.hpp"
 #include "punctual/controller/status.hpp"
+#include "punctual/core/directory.hpp"
 #include "punctual/wire/control.hpp"
 
 // How an observer comes to show the very marks that the history keeps, and not its own opinion of the same evidence.
@@ -40,12 +41,12 @@ public:
     /// Returns whether the message is recent enough for its rows to be taken.
     bool heard(Instant now, const wire::Statuses& statuses);
     /// From a keeper that was `heard`. Returns whether what is shown may have changed. Of two keepers, the flow goes to
-    /// the one that has its valve, or else that has decided it, or else that was first.
+    /// the one with more `Authority`, or else that was first.
     bool take(Instant now, std::uint64_t keeper, const wire::StatedStatus& stated);
     /// Call at each beat. Returns whether what is shown of any flow may have changed.
     bool review(Instant now, bool hears_gateways);
-    /// Call when a flow leaves the lists. If it returns, what was said of it is no longer so.
-    void forget(FlowId flow) { taken_.erase(flow); }
+    /// What was said of a flow that has left the lists is no longer so if it returns.
+    void set_directory(const Directory& directory);
     /// The flows that were taken before they were opened. The caller tells of each when it is.
     std::set<FlowId>& unopened() { return unopened_; }
 
@@ -54,6 +55,8 @@ public:
     bool tells(FlowStatus& change);
 
 private:
+    enum class Authority : std::uint8_t { undecided, decided, has_a_valve, has_a_valve_of_the_loop, in_charge };
+
     struct Taken {
         std::uint64_t keeper = 0;
         wire::StatedStatus stated;
@@ -64,6 +67,7 @@ private:
     struct Keeper {
         Instant heard;
         Instant heard_late = long_ago;
+        std::set<FlowId> valves;  ///< Those that it has said are its own.
     };
 
     struct Told {
@@ -74,6 +78,7 @@ private:
         Instant at;
     };
 
+    [[nodiscard]] Authority authority(std::uint64_t keeper, const wire::StatedStatus& stated) const;
     void listen_afresh(Instant now, Instant deaf_since);
     /// Null if the observer has no word that it believes.
     [[nodiscard]] const Taken* believed(FlowId flow) const;
@@ -89,7 +94,8 @@ private:
     bool late_ = false;  ///< Of the message that was last `heard`.
     std::map<std::uint64_t, Keeper> keepers_;
     std::map<FlowId, Taken> taken_;
-    std::map<FlowId, Instant> released_;  ///< When the observer's own judgement began to count.
+    std::map<FlowId, Instant> released_;            ///< When the observer's own judgement began to count.
+    std::multimap<FlowId, FlowId> valves_of_loop_;  ///< By each flow of that loop.
     std::set<FlowId> unopened_;
     std::map<FlowId, Told> told_;
     std::set<FlowId> young_marks_;
