@@ -19,7 +19,14 @@ const FlowEntry& flow_named(const Directory& directory, std::string_view name) {
 
 FlowChoice::FlowChoice(const Directory& directory, const std::vector<std::string>& names, Removed removed) {
     std::vector<std::string> unknown = take(directory, names);
-    if (removed == Removed::too) unknown = take(with_removed(directory), unknown);
+    if (removed == Removed::too) {
+        Directory ever = with_removed(directory);
+        for (const auto& [flow, name, loop] : directory.last_rows) ever.flows.push_back({name, loop, {flow}});
+        unknown = take(ever, unknown);
+        for (const LastRow& row : directory.last_rows) {
+            if (loops_.contains(folded(row.loop))) flows_.insert(row.flow);
+        }
+    }
     if (unknown.empty()) return;
     std::vector<std::string_view> known;
     for (const FlowEntry& flow : directory.flows) known.emplace_back(flow.name);

@@ -14,7 +14,7 @@ const FlowEntry& flow_named(const Directory& directory, std::string_view name);
 /// The flows that a user names: by their own names, or else by their loops' or their devices'.
 class FlowChoice {
 public:
-    /// Whether a name that is not listed may be that of something removed.
+    /// Whether a name that is not listed may be that of something removed, and a loop has its former flows.
     enum class Removed : bool { no, too };
 
     /// No name chooses all. Throws BadInput for a name that the plant lacks.

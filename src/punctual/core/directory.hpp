@@ -158,7 +158,8 @@ struct UnlabelledPast {
     static auto fields(auto& self) { return std::tie(self.flow, self.last_revision, self.range); }
 };
 
-/// What history needs of a removed flow's last row. A `RemovedFlow` has no loop, and its name may be in lower case.
+/// What history needs of the row that a flow had as it left a loop or the lists. A `RemovedFlow` has no loop, and its
+/// name may be in lower case.
 struct LastRow {
     FlowId flow{};
     std::string name;
@@ -180,7 +181,7 @@ struct Directory {
     ChannelList band;
     Instruments instruments;
     std::vector<UnlabelledPast> unlabelled;  ///< By flow. Of those whose values, units or limits have changed.
-    std::vector<LastRow> last_rows;          ///< By flow. Releases up to 0.3.0 kept none.
+    std::vector<LastRow> last_rows;          ///< By flow, the latest first. Releases up to 0.3.0 kept none.
 
     bool operator==(const Directory&) const = default;
 };

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 #include <unordered_map>
 #include <unordered_set>
 #include <utility>
@@ -152,13 +153,24 @@ const FlowEntry* moved_flow(const Directory& next, const Directory& before) {
 }
 
 void inherit_last_rows(Directory& next, const Directory& before) {
-    Names listed;
-    for (const FlowEntry& flow : next.flows) listed.emplace(number(flow.spec.id), flow.name);
+    std::unordered_map<FlowId, std::string_view> loops;
+    for (const FlowEntry& flow : next.flows) loops.emplace(flow.spec.id, flow.loop);
+    std::vector<LastRow> rows;
     for (const auto& [name, loop, spec] : before.flows) {
-        if (!listed.contains(number(spec.id))) next.last_rows.push_back({spec.id, name, loop});
+        if (loops.contains(spec.id) && (loop.empty() || loop == loops.at(spec.id))) continue;
+        const LastRow row{spec.id, name, loop};
+        const auto is_in = [&](const Directory& lists) {
+            return std::ranges::count(std::ranges::equal_range(lists.last_rows, row.flow, {}, &LastRow::flow), row) > 0;
+        };
+        // Lists that have noted it since may be several versions ahead, and know which rows came later.
+        if (!is_in(next) || is_in(before)) rows.push_back(row);
     }
-    next.last_rows.insert(next.last_rows.end(), before.last_rows.begin(), before.last_rows.end());
-    keep_removed(next.last_rows, listed, &LastRow::flow);
+    rows.insert(rows.end(), next.last_rows.begin(), next.last_rows.end());
+    rows.insert(rows.end(), before.last_rows.begin(), before.last_rows.end());
+    std::ranges::stable_sort(rows, {}, &LastRow::flow);
+    std::set<std::tuple<FlowId, std::string, std::string>> seen;
+    std::erase_if(rows, [&](const LastRow& row) { return !seen.emplace(LastRow::fields(row)).second; });
+    next.last_rows = std::move(rows);
 }
 
 Directory with_removed(Directory directory) {
