@@ -1,11 +1,13 @@
 """A running plant's links and notices, as the commands, the metrics and its record show them."""
 import json
 import re
+import shutil
 from typing import Any
 from urllib.request import urlopen
 
-from live_plant import LiveTest, eventually
+from live_plant import GATEWAYS, LiveTest, eventually
 from ports import free_ports
+from spread_plant import SpreadTest
 
 # One step of 6 m is a good link, and two are none.
 RADIO = "[radio]\nshadowing_db = 0\npath_loss_exponent = 6\nfading_db = 1\nchannel_spread_db = 1\n"
@@ -14,6 +16,24 @@ DEVICES = ("device,role,x_m,y_m\nGW-1,gateway,0,0\nGW-2,gateway,0,1\nGW-3,gatewa
 FLOWS = ("flow,device,direction,period_ms,deadline_ms,q\nA.PV,A,up,500,2000,0.9\n"
          + "".join(f"S{n}.PV,S{n},up,500,2000,0.9\n" for n in range(12)))
 SCENARIO = 'duration_s = 30\nscore = [10, 27]\n[[event]]\ntype = "power_off"\nat_s = 20\ndevices = ["A"]\n'
+
+
+class WithNoController(SpreadTest):
+    def test_a_dead_device_is_named(self) -> None:
+        self.provision()
+        self.start("air", self.plant, "--folder", self.copy("air"))
+        for name in GATEWAYS:
+            self.start("gateway", self.copy(f"gateways/{name}"))
+        alone = shutil.copytree(self.copy("devices"), self.machine("PT-1"),
+                                ignore=shutil.ignore_patterns("PT-[23].device", "PV-1.device"))
+        (self.machine("devices") / "PT-1.device").unlink()
+        self.start("devices", self.machine("devices"))
+        host = self.start("devices", alone)
+        eventually(lambda: len({each["flow"] for each in self.readings()}) == 3)
+        host.kill()
+        devices = {each["device"]: each for each in self.attempt("links")}
+        self.assertEqual([name for name, each in devices.items() if each["trouble"]], ["PT-1"])
+        self.assertNotIn("good", {link["state"] for link in devices["PT-1"]["links"]})
 
 
 class Links(LiveTest):

@@ -197,6 +197,16 @@ TEST_F(LivePast, AMovedDeviceIsShownThoughTheListsKeepTheirVersion) {
     EXPECT_EQ(moment()["moves"], plant["moves"]);
 }
 
+TEST_F(LivePast, NewLimitsAreShownThoughTheListsKeepTheirVersion) {
+    begin({});
+    run_for(2s);
+    const json before = moment()["moves"];
+    builder.plant.load_limits = LoadLimits{.largest_alarm = 7};
+    live->note_moves();
+    EXPECT_EQ(json::parse(plant_document(live->source()))["limits"]["largest_alarm"], 7);
+    EXPECT_NE(moment()["moves"], before);
+}
+
 TEST_F(LivePast, ARemovedFlowKeepsItsOutageAndItsPlaceForAsLongAsTheyAreShown) {
     builder.add_flow(builder.add_device(Role::sensor, {7, 9}), {.period = 250ms, .deadline = 500ms, .q = 0.9});
     builder.plant.directory.flows[1].loop = std::string("PIC-2");

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration survey_patience = 5s;
 /// A controller states every flow to a new observer within 2 s.
 constexpr Duration status_patience = 2500ms;
+/// Without one, the observer judges for itself, and decides each flow within 10 s.
+constexpr Duration judging_patience = 10s - status_patience;
 
 }  // namespace
 
@@ -25,6 +27,13 @@ SurveyedPlant live_survey(const client::Access& access) {
     loop.run_until([] { return false; }, status_patience);
     if (!loop.run_until([&] { return watch.has_all(); }, survey_patience))
         throw std::runtime_error("no gateway has a survey of the links: it is taken in the mesh's first half minute");
+    const auto is_unheard = [&](const FlowEntry& flow) {
+        const FlowStatus status = plant.status(flow.spec.id);
+        return flow.spec.direction == Direction::up && status.state == FlowState::pending && status.hops == 0;
+    };
+    for (Duration waited{}; waited < judging_patience && std::ranges::any_of(plant.directory().flows, is_unheard);
+         waited += 250ms)
+        loop.run_until([] { return false; }, 250ms);
 
     links::Troubles troubles;
     for (const FlowEntry& flow : plant.directory().flows) {

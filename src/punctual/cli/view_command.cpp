@@ -29,7 +29,7 @@ public:
         if (!record_ && exists(folder_ / terms_file)) return serve(loop, *page::saved_source({}, folder_));
         if (exists(folder_ / "sent.csv") && !exists(folder_ / "plant.toml") && !exists(folder_ / terms_file))
             throw BadInput(folder_.string() + " is a record that has no map: punctual view PLANT RECORD");
-        auto read_at = devices_saved();
+        auto read_at = saved_at();
         const Plant plant = load_plant(folder_);
         if (record_) return serve(loop, *page::saved_source(plant, *record_));
 
@@ -42,16 +42,16 @@ public:
         const net::Ticker paths(loop, 1s, [&] { live.note_paths(); });
         const client::LinkWatch links(loop, observer, std::bind_front(&page::LiveSource::note_links, &live));
         const net::Ticker moves(loop, 1s, [&] {
-            if (const auto saved = devices_saved(); std::exchange(read_at, saved) != saved) live.note_moves();
+            if (const auto saved = saved_at(); std::exchange(read_at, saved) != saved) live.note_moves();
         });
         const RefusalNews refusals(loop, observer);
         return serve(loop, live.source());
     }
 
 private:
-    [[nodiscard]] std::filesystem::file_time_type devices_saved() const {
+    [[nodiscard]] std::array<std::filesystem::file_time_type, 2> saved_at() const {
         std::error_code absent;
-        return last_write_time(folder_ / "devices.csv", absent);
+        return {last_write_time(folder_ / "devices.csv", absent), last_write_time(folder_ / load_limits_file, absent)};
     }
 
     [[nodiscard]] std::optional<Plant> reread() const {

@@ -40,7 +40,7 @@ void LiveSource::on_directory(const Directory& directory) {
     }
 }
 
-// The files may hold edits that are not in force, so nothing but the places is taken from them.
+// The files may hold edits that are not in force, so nothing but the places and the limits is taken from them.
 void LiveSource::note_moves() {
     const std::optional<Plant> saved = reread_ ? reread_() : std::nullopt;
     if (!saved) return;
@@ -48,6 +48,7 @@ void LiveSource::note_moves() {
     for (std::size_t i = 0; i < saved->positions.size(); ++i)
         places.emplace(saved->directory.devices[i].name, saved->positions[i]);
     const std::scoped_lock lock(source_.mutex);
+    if (std::exchange(source_.plant.load_limits, saved->load_limits) != saved->load_limits) ++source_.moves;
     for (std::size_t i = 0; i < source_.plant.positions.size(); ++i) {
         const auto place = places.find(source_.plant.directory.devices[i].name);
         if (place == places.end() || place->second == source_.plant.positions[i]) continue;

@@ -22,7 +22,7 @@ public:
     void note_paths();
     /// Call with each change of the gateways' survey and plan.
     void note_links(const wire::NodeLinks& node);
-    /// Call when the list of devices has been saved.
+    /// Call when the list of devices or the limits have been saved.
     void note_moves();
     /// Call at every `running_gap`. What this process misses while it is held up is not the plant's miss.
     void note_running();

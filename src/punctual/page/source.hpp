@@ -28,8 +28,8 @@ struct Source {
     Plant plant;
     /// Where devices stood in earlier versions of `plant`, for those that it no longer has.
     std::map<std::string, std::optional<Position>> former_positions;
-    /// Rises when a device of `plant` moves or the board forgets what was removed. Neither makes a new version of the
-    /// directory.
+    /// Rises when a device of `plant` moves, its limits change, or the board forgets what was removed. None makes a new
+    /// version of the directory.
     std::size_t moves = 0;
     Board board;
     /// A live plant's last readings.
