@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "punctual/core/fillings.hpp"
+
 namespace punctual {
 namespace {
 
@@ -11,6 +13,14 @@ TEST(Units, AreTheSameInTheirUsualSpellings) {
     for (const auto& [one, other] :
          Pairs{{"%", "percent"}, {"°C", "deg C"}, {"m3/h", "m³ / hr"}, {"bar(g)", "BARG"}, {"drums/h", "drums/hour"}})
         EXPECT_TRUE(same_unit(one, other) && same_unit(other, one)) << one;
+}
+
+TEST(Units, KeepOneMeaningWhenTheyReturnInAnotherSpelling) {
+    std::vector<FormatRevision> past;
+    for (const char* units : {"degC", "degF", "°C", "degC"}) past.push_back({.variables = {{.units = units}}});
+    const auto original = [&](std::size_t i) { return Fillings(past).original(meaning_of(past[i].variables)); };
+    EXPECT_EQ(original(2), original(3));
+    EXPECT_NE(original(2), original(1));
 }
 
 TEST(Units, DifferWhereverTheyMight) {

@@ -20,6 +20,11 @@ Fillings::Fillings(std::span<const FormatRevision> revisions) {
     for (const FormatRevision& revision : revisions) {
         const Meaning meaning = meaning_of(revision.variables);
         if (!fullest.contains(original(meaning))) {
+            for (const auto& [earlier, variables] : fullest) {
+                if (fills_in(variables, revision.variables) && fills_in(revision.variables, variables))
+                    originals_[meaning] = earlier;
+            }
+            // The row just before comes first, since devices have its file.
             if (previous != Meaning::unstated && fills_in(revision.variables, fullest.at(previous)))
                 originals_[meaning] = previous;
             fullest[original(meaning)] = revision.variables;
