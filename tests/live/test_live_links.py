@@ -31,6 +31,8 @@ class WithNoController(SpreadTest):
         host = self.start("devices", alone)
         eventually(lambda: len({each["flow"] for each in self.readings()}) == 3)
         host.kill()
+        # Nothing is refused in a plant's first 45 s.
+        eventually(lambda: any(each["trouble"] for each in self.attempt("links")), 90)
         devices = {each["device"]: each for each in self.attempt("links")}
         self.assertEqual([name for name, each in devices.items() if each["trouble"]], ["PT-1"])
         self.assertNotIn("good", {link["state"] for link in devices["PT-1"]["links"]})
