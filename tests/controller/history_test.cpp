@@ -368,20 +368,46 @@ TEST(Notes, HaveAMarkThoughTheControllerIsKilledAsItTellsOfIt) {
                 testing::Contains(testing::Field(&HistoryRow::code, number(FlowState::degraded))));
 }
 
-TEST(Notes, OfAControllerThatIsKilledWhileCutOffAreStoredByTheNext) {
-    Bench bench;
+/// Gateways give out no marks in a drill.
+void start_as(Bench& bench, bool is_drill) {
+    for (FakeGateway& gateway : bench.gateways) {
+        gateway.running = true;
+        gateway.mark.reset();
+        if (!is_drill) gateway.mark.emplace();
+    }
+}
+
+/// Returns what its file then has.
+std::vector<HistoryRow> kill_while_cut_off(Bench& bench, bool is_drill) {
+    start_as(bench, is_drill);
     Seat& seat = bench.add({valve});
     bench.admit(seat, valve);
     bench.run_for(500ms);
-    const std::size_t before = stored(bench, RowKind::status).size();
     for (FakeGateway& gateway : bench.gateways) gateway.running = false;
     bench.run_for(3s);
-    ASSERT_EQ(seat.controller.status(valve).state, FlowState::degraded);
+    EXPECT_EQ(seat.controller.status(valve).state, FlowState::degraded);
     seat.running = false;
-    for (FakeGateway& gateway : bench.gateways) gateway.running = true;
-    bench.add({}).controller.recall({}, seat.controller.unconfirmed_changes());
-    bench.run_for(3s);
-    EXPECT_EQ(stored(bench, RowKind::status).size() - before, 1);
+    return seat.controller.unconfirmed_changes();
+}
+
+TEST(Notes, OfAControllerThatIsKilledWhileCutOffAreStoredByTheNextThatIsInNoDrill) {
+    Bench bench;
+    std::vector<HistoryRow> unsent = kill_while_cut_off(bench, false);
+    const std::size_t before = stored(bench, RowKind::status).size();
+    for (const bool is_drill : {true, false}) {
+        start_as(bench, is_drill);
+        Seat& next = bench.add({});
+        next.controller.recall({}, unsent);
+        bench.run_for(3s);
+        next.running = false;
+        unsent = next.controller.unconfirmed_changes();
+        EXPECT_EQ(stored(bench, RowKind::status).size() - before, is_drill ? 0 : 1);
+    }
+}
+
+TEST(Notes, OfADrillAreNotLeftForTheRealPlant) {
+    Bench bench;
+    EXPECT_TRUE(kill_while_cut_off(bench, true).empty());
 }
 
 TEST(Notes, AreAllLeftWithAGatewayThatConfirmsNoneOnceTheControllerWindsUp) {

@@ -65,6 +65,15 @@ TEST_F(Custody, AFirstStartAndARestartAreWhole) {
     EXPECT_EQ(custody(0), wire::Custody{});
 }
 
+TEST_F(Custody, KnownIssueFoundersThatGetNewFoldersBeforeTheirFirstStartSpendTheBudgets) {
+    forget_plant();
+    replace(0);
+    cluster.run_for(1s);
+    for (const std::size_t gateway : {1, 2}) replace(gateway, Provisioned::later);
+    cluster.run_for(5s);
+    expect_known_issue(custody(0).loss.count, {.right = ::testing::Eq(0U), .at_worst = ::testing::Le(1U)});
+}
+
 TEST_F(Custody, AnEmptyDiskIsWholeOnlyWithTheCheckpointsOfEveryMajority) {
     for (const std::size_t gateway : {0, 2}) cluster.send(gateway, wire::Checkpoints{{{sensor, 9, {1}}}});
     cluster.run_for(200ms);

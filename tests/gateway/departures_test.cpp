@@ -708,6 +708,20 @@ TEST_P(UnmetFounder, IsALossIfItGoesWithTheOnlyGatewayThatMetIt) {
     EXPECT_FALSE(answer.whole);
 }
 
+TEST(Departures, KnownIssueAFounderThatNeverRanIsALossBesideAnotherIfItGetsANewFolder) {
+    Cluster cluster(3);
+    for (const std::size_t gateway : {0, 1, 2}) replace_machine(cluster, gateway);
+    cluster.run_for(10ms);
+    cluster.known_lives.clear();
+    for (const std::size_t gateway : {0, 1}) cluster.start(gateway);
+    cluster.run_with_readings(5s, 100ms);
+    for (const std::size_t gateway : {0, 2}) replace_machine(cluster, gateway, Provisioned::later);
+    for (const std::size_t gateway : {0, 2}) cluster.start(gateway);
+    cluster.run_for(10s);
+    ASSERT_EQ(cluster.under_replicated(), 0);
+    expect_known_issue(called_whole(cluster), {.right = true, .at_worst = false});
+}
+
 TEST_F(Renamings, WhoseNewcomerNeverStartsHoldUpNoRepairAndAreNoLossIfUndone) {
     begin_with(3);
     cluster.known_lives.clear();

@@ -68,6 +68,8 @@ UnsentFile::Rows UnsentFile::take_over() {
             std::string text = net::read_file(*file);
             std::vector<Record> records = records_in(text);
             if (!records.empty() && !records.back().plant.matches(plant_)) continue;
+            // One of a later release is left to that release.
+            if (text.starts_with("punctual") && !text.starts_with(Record::heading)) continue;
             for (Record& record : records) std::ranges::move(record.rows, std::back_inserter(rows));
             taken_over_[*file] = std::move(text);
         } catch (const std::runtime_error&) {

@@ -40,9 +40,10 @@ public:
     void on_kept(const wire::NotesKept& kept);
     /// The changes of status that are unanswered, or were sent since the last `flush`, or go with the next.
     [[nodiscard]] std::vector<wire::WrittenStatus> statuses_on_their_way() const;
-    /// The changes of state that wait or are unanswered. None until they have the gateways' dates.
+    /// The changes of state that wait or are unanswered. Of this run's, none until they have the gateways'
+    /// dates, and none of a drill.
     [[nodiscard]] std::vector<wire::HistoryRow> unconfirmed_changes() const;
-    /// Takes on those of an earlier run.
+    /// Takes on those of an earlier run. A drill is not sent them.
     void recall(const std::vector<wire::HistoryRow>& changes);
     /// The serial of the flow's last change of status that was added, or 0.
     [[nodiscard]] Serial last_status(FlowId flow) const;
@@ -61,12 +62,15 @@ private:
     std::optional<LinkId> choose(Instant now, GatewayLinks& gateways);
     static void send(Instant now, GatewayLinks& gateways, LinkId link, Sent& batch);
     void follow_gateways(Instant now, const GatewayLinks& gateways);
+    void follow_witness(GatewayLinks& gateways);
     void drop_one();
     wire::Notes fill_batch();
     [[nodiscard]] std::size_t waiting() const { return changes_.size() + commands_.size() + unsent_commands_.size(); }
 
     Duration offset_{};  ///< The rows' time of day less the monotonic clock.
     bool is_ending_ = false;
+    bool is_real_plant_ = false;
+    std::deque<wire::HistoryRow> recalled_;
     bool has_new_aside_ = false;
     bool has_gateways_time_ = false;
     Saver saver_;

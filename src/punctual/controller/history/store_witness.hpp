@@ -17,6 +17,8 @@ public:
     void on_pulse(Address gateway, const wire::Pulse& pulse);
     void testify(wire::Hello& hello) const;
     [[nodiscard]] wire::StoresSeen seen() const;
+    /// Whether a gateway has given this run a mark. Those of a drill give none.
+    [[nodiscard]] bool knows_real_plant() const { return !marks_.empty(); }
 
 private:
     wire::StoresSeen earlier_;  ///< Its marks go as their gateways check them.
