@@ -372,6 +372,19 @@ TEST_F(Lists, ThoseOfTheFolderAreTakenAgainAfterATornWrite) {
     EXPECT_EQ(in_force(), third);
 }
 
+TEST_F(Lists, AFolderThatIsOneChangeBehindTheWireIsNoTrouble) {
+    const Directory second = with_valve(first, "PV-202", 2);
+    propose(second);
+    Directory third = second;
+    third.version = 3;
+    third.flows.front().spec.period *= 2;
+    propose(third);
+    ASSERT_EQ(in_force().version, 3);
+    cluster.act(2, [&](WiredSide& side, Instant now) { side.follow(now, second); });
+    cluster.run_for(1s);
+    EXPECT_EQ(cluster[2].counters().trouble, "");
+}
+
 TEST_F(Lists, NewOnesWithALowVersionAreTroubleAndOldOnesAreNot) {
     cluster.act(0, [&](WiredSide& side, Instant now) { side.follow(now, with_valve(first, "PV-202", 3)); });
     cluster.run_for(1s);

@@ -156,6 +156,8 @@ bool DirectoryKeeper::follow(const Directory& given) {
     }
     const bool same = same_lists(given, *directory_);
     if (!same && given.version < stamp_.version) {
+        // `apply` may make its next change before the gateway has looked at its folder.
+        if (std::ranges::count(once_in_force_, stamp) > 0) return false;
         given_trouble_ = fmt::format("it ignores the lists in its folder, since they are version {} and it has {}: {}",
                                      given.version, stamp_.version, cure);
         return false;
@@ -220,7 +222,7 @@ void DirectoryKeeper::put_in_force(std::shared_ptr<const Directory> directory) {
     directory_ = std::move(directory);
     keep_names(*directory_);
     log_.reserve_room_for(directory_->flows);
-    stamp_ = stamp_of(*directory_);
+    stamp_ = once_in_force_.emplace_back(stamp_of(*directory_));
     specs_.clear();
     for (const FlowEntry& flow : directory_->flows) {
         specs_.resize(std::max(specs_.size(), std::size_t{number(flow.spec.id)} + 1));

@@ -78,6 +78,7 @@ private:
     bool is_tentative_ = false;
     wire::DirectoryStamp saved_stamp_;
     wire::DirectoryStamp stamp_;
+    std::vector<wire::DirectoryStamp> once_in_force_;  ///< Since the start.
     wire::DirectoryStamp followed_;  ///< Of the last given one that was in force. Later changes may have come by wire.
     /// Not while it has an earlier release's lists, which may name gateways that left long ago.
     bool knows_who_leaves_ = true;
