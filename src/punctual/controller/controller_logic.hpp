@@ -61,7 +61,7 @@ private:
     void handle(control::GatewayLink& from, const wire::HistoryReply& reply);
     void handle(control::GatewayLink& from, const wire::StillSearching& searching);
     void handle(control::GatewayLink& from, const wire::LinkPage& page);
-    void handle(control::GatewayLink& from, const wire::DirectoryUpdate& update);
+    void handle(control::GatewayLink& from, const wire::DirectoryUpdate& sent);
 
     void put_in_force(Directory next);
     /// Leaves out the pairs that other controllers could not keep. Returns false if it is too soon to tell of some.
