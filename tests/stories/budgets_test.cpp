@@ -66,6 +66,42 @@ TEST_F(Budgets, AControllerThatRestartsWithTheOtherHalfOfTheGatewaysKeepsTheWind
     end();
 }
 
+/// The controller exits, the gateways' clocks step forward, and all gateways restart before the next controller starts.
+class SteppedClocks : public Story {
+protected:
+    int charged_if_the_controller_exits(Duration after_a_reading) {
+        two_gateways();
+        constexpr FlowSpec spec{.period = 20s, .deadline = 1s, .q = 0.999};
+        const std::size_t relay = repeater(1, 0);
+        const FlowId sensor = flow(2, 0, spec);
+        sim::Simulation& simulation = begin(200s);
+        run_until(80s);
+        const Duration ends = messages(sensor).back().sent.time_since_epoch() + spec.period + after_a_reading;
+        run_until(ends - 10ms);
+        simulation.station(relay).pause();
+        run_until(ends);
+        EXPECT_EQ(status(sensor).state, FlowState::admitted);
+        simulation.controller().act([](ControlPort& port) { dynamic_cast<Controller&>(port).wind_up(port.now()); });
+        run_until(ends + 150ms);
+        simulation.controller().power_off();
+        for (const std::size_t index : simulation.gateways()) simulation.gateway(index).step_time_of_day(6s);
+        run_until(ends + 400ms);
+        simulation.station(relay).resume();
+        run_until(ends + 10s);
+        for (const std::size_t index : simulation.gateways()) simulation.gateway(index).power_off();
+        run_until(ends + 11s);
+        for (const std::size_t index : simulation.gateways()) simulation.gateway(index).power_on();
+        simulation.controller().power_on();
+        run_until(190s);
+        return status(sensor).budget - status(sensor).budget_left;
+    }
+};
+
+// Its row is dated by the stepped clocks, so it seems to have been sent after the promise had ended.
+TEST_F(SteppedClocks, KeepTheMissOfAReadingThatWasOnItsWay) { EXPECT_EQ(charged_if_the_controller_exits(1ms), 1); }
+
+TEST_F(SteppedClocks, GiveBackAMissThatWasOnlyAssumed) { EXPECT_EQ(charged_if_the_controller_exits(4s), 0); }
+
 TEST_F(Budgets, OneLostDiskCostsNoBudget) {
     const FlowId sensor = lose_disks({0});
     begin(93s);
