@@ -93,6 +93,22 @@ TEST_F(Bids, OfAControllerThatIsPausedBeforeItsEchoesLapse) {
     }
 }
 
+// The rival's echoes are held up, so it neither wins nor withdraws.
+TEST_F(Bids, ThatStayUndecidedHoldNoResultBack) {
+    add_primaries(1);
+    repeat(11, 100ms, [&](int beat) {
+        tell(wire::Claims{.controller = "rival", .instance = 900, .number = beat + 1U, .bids = {valve}});
+        if (beat > 0) return;
+        seats[0]->controller.open(valve);
+        seats[0]->controller.send(valve, payload_of(0), now);
+    });
+    EXPECT_THAT(seats[0]->results, ElementsAre(outcome(CommandOutcome::not_sent)));
+    run_for(2s);
+    EXPECT_TRUE(seats[0]->controller.status(valve).in_charge);
+    EXPECT_EQ(seats[0]->results.size(), 1);
+    EXPECT_TRUE(seats[0]->controller.history_kept());
+}
+
 TEST_F(Bids, HoldTheCommandsThatFollowAnOpeningAtOnce) {
     add_primaries(2);
     for (Seat* seat : seats) {

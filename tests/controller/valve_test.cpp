@@ -395,5 +395,33 @@ TEST_F(Valve, AnObserverShowsTheStateAndNeverTakesCharge) {
     EXPECT_EQ(observer.controller.status(valve).cause, Cause::other_controller);
 }
 
+struct Openings : testing::Test, Bench {
+    /// From the takeover until the application may command.
+    Duration wait() {
+        for (int i = 0; i < 500 && !seat.controller.status(valve).in_charge; ++i) run_for(10ms);
+        const Instant took_over = now;
+        for (int i = 0; i < 500 && !seat.controller.status(valve).can_command(); ++i) run_for(10ms);
+        return now - took_over;
+    }
+
+    Seat& seat = add({valve}, {.sends_openings = true});
+};
+
+TEST_F(Openings, HoldTheFirstCommandUntilTheValveHasAnswered) {
+    EXPECT_THAT(wait(), testing::AllOf(testing::Gt(0ms), testing::Le(100ms)));
+    run_for(5s);
+    ASSERT_EQ(gateways[0].commands.size(), 1);
+    EXPECT_LT(gateways[0].commands[0].payload.size(), min_payload_bytes);
+    EXPECT_TRUE(seat.results.empty());
+}
+
+TEST_F(Openings, ThatGetNoAnswerAreGivenUp) {
+    valve_alive = false;
+    EXPECT_THAT(wait(), testing::AllOf(testing::Ge(1400ms), testing::Le(1600ms)));
+    run_for(5s);
+    EXPECT_EQ(gateways[0].commands.size(), 3);
+    EXPECT_TRUE(seat.results.empty());
+}
+
 }  // namespace
 }  // namespace punctual::controller_test

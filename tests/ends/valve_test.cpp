@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "ends/rig.hpp"
+#include "punctual/core/term.hpp"
 #include "punctual/mesh/frame/message_key.hpp"
 #include "support/known_issue.hpp"
 
@@ -153,11 +154,28 @@ TEST_F(Commands, OfTheOldControllerDoNotUndoAFenceWhoseCommandASlowFlashHasCost)
     EXPECT_THAT(commands, ElementsAre(numbered(100), numbered(successor + 1)));
 }
 
-TEST_F(Commands, KnownIssueTheOnlyCommandOfANewControllerIsLostOnASlowFlash) {
+TEST_F(Commands, TheOnlyCommandOfANewControllerIsObeyedOnASlowFlashAfterAnOpening) {
     join();
     device_flash.before_fence = [&] { now += flow.deadline + 1ms; };
-    relay(issued(5 * serial_block));
-    expect_known_issue(commands, {.right = testing::SizeIs(1), .at_worst = testing::IsEmpty()});
+    root->send_command(now, flow.id, 5 * serial_block, Payload(opening_bytes), now + flow.deadline, {});
+    run_for(flow.deadline + 300ms);
+    EXPECT_EQ(gateway.proofs.back().next_serial, 5 * serial_block + 1);
+    EXPECT_THAT(gateway.arrivals, IsEmpty());
+    relay(issued(5 * serial_block + 1));
+    EXPECT_THAT(commands, ElementsAre(numbered(5 * serial_block + 1)));
+}
+
+TEST_F(Commands, AnOpeningMovesNothingAndDoesNotPutTheWatchdogOff) {
+    join();
+    relay(issued(100));
+    const Instant due = now + 3 * flow.period + flow.deadline;
+    run_for(flow.period);
+    root->send_command(now, flow.id, 5 * serial_block, Payload(opening_bytes), now + flow.deadline, {});
+    run_for(5s);
+    EXPECT_GT(device_flash.read_fence(flow.id), 5 * serial_block);
+    EXPECT_THAT(commands, ElementsAre(numbered(100)));
+    EXPECT_EQ(gateway.arrivals.size(), 1);
+    EXPECT_THAT(watchdogs, ElementsAre(due));
 }
 
 TEST_F(Commands, OfAControllerThatIsCutOffAreObeyedAfterASlowFlashHasCostItsFirst) {

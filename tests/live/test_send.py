@@ -3,6 +3,7 @@ import os
 import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 from live_plant import FLOWS, GATEWAYS, ServingTest, children_of, eventually
 
@@ -38,6 +39,19 @@ class Send(ServingTest):
         self.run_plant()
         self.punctual("send", "PV-1.OUT", "-.5", "--wait", "60")
         self.assertEqual(self.receipts(), [("PV-1.OUT", -0.5)])
+
+    def test_it_moves_a_valve_whose_flash_takes_longer_than_the_deadline(self) -> None:
+        self.provision()
+        self.start("air", self.plant, "--folder", self.state / "air")
+        for name in GATEWAYS:
+            self.start("gateway", self.state / "gateways" / name)
+        syncs = "fsync,fdatasync"
+        self.start("-D", "-f", "--seccomp-bpf", "-o", os.devnull, "-e", f"trace={syncs}",
+                   "-e", f"inject={syncs}:delay_exit=600ms", os.environ["PUNCTUAL"], "devices",
+                   self.state / "devices", "PV-1", program=Path("strace"))
+        self.punctual("send", "PV-1.OUT", "1", "--wait", "60")
+        self.assertEqual(self.receipts(), [("PV-1.OUT", 1)])
+        self.assertEqual([row["value"] for row in self.attempt("history", "--kind", "commands")], [1])
 
     def test_a_signal_loses_neither_the_outcome_nor_the_row(self) -> None:
         (self.plant / "flows.csv").write_text(FLOWS.replace("down,250,500,", "down,250,60000,"))

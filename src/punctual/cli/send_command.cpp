@@ -50,7 +50,7 @@ public:
         const client::Access access = plant_.access(LivePlantOptions::Use::commanding);
         require_command_right(access);
         net::Loop loop;
-        client::ControllerClient plant(loop, access);
+        client::ControllerClient plant(loop, access, {.sends_openings = true});
         plant.connect();
         const FlowSpec flow = plant.spec(words[0]);
         // So that a mistake takes the valve from nobody.

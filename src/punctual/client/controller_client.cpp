@@ -38,7 +38,8 @@ ControllerConfig config_for(const Access& access, const ControllerOptions& optio
             .mirror = options.mirror,
             .clock = options.clock->fresh(),
             .refuses_beyond_limits = true,
-            .prompt_receipts = options.prompt_receipts};
+            .prompt_receipts = options.prompt_receipts,
+            .sends_openings = options.sends_openings};
 }
 
 std::string handshake_refusal(const host::LinkWire& wire) {

@@ -17,6 +17,7 @@ struct ControllerOptions {
     DropSink* drops = nullptr;
     bool mirror = false;  ///< An observer shows the controller's states of sensors, instead of judging them itself.
     bool prompt_receipts = false;  ///< As in `ControllerConfig`.
+    bool sends_openings = false;   ///< Likewise.
 };
 
 /// A controller of a live plant. It keeps a link to every gateway, and works while `loop` runs.

@@ -35,6 +35,9 @@ struct ControllerConfig {
     bool refuses_beyond_limits = false;  ///< Whether `send` holds values to `min` and `max`, as every client does.
     bool prompt_receipts =
         false;  ///< Valves answer each command at once. Otherwise they save air by bundling receipts.
+    /// A valve that is taken is sent an opening, and is `reachable` only once it has written its fence, or after 1.5 s.
+    /// Otherwise the first command waits for the flash, and a slow one costs it.
+    bool sends_openings = false;
 };
 
 /// The one place that removes duplicates, orders, checks deadlines and decides status. It does no I/O.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "punctual/core/bytes.hpp"
 #include "punctual/core/ids.hpp"
 
 // A command's serial is a round, a rank within that round, a turn and a count. The first two are its controller's
@@ -12,6 +13,10 @@ namespace punctual {
 inline constexpr int rank_bits = 16;
 inline constexpr int turn_shift = 18;
 inline constexpr Serial turns = Serial{1} << (term_shift - turn_shift);
+
+/// A command with so short a payload is an *opening*. The valve takes its term up and says so, but does not move.
+inline constexpr std::size_t opening_bytes = 1;
+static_assert(opening_bytes < min_payload_bytes);
 
 constexpr Serial term_of(Serial serial) { return serial >> term_shift; }
 constexpr Serial round_of(Serial serial) { return term_of(serial) >> rank_bits; }

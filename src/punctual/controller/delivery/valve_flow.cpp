@@ -32,6 +32,9 @@ constexpr Duration time_to_save = 3 * beat_period;
 constexpr int least_while_cut_off = 2;
 // So often, while a command waits for a gateway that restarts.
 constexpr Duration look_for_gateway = 1ms;
+// An opening is repeated until the valve answers, for 1.5 s.
+constexpr Duration opening_gap = 750ms;
+constexpr int most_openings = 3;
 constexpr Duration rival_memory = 1s;
 // A primary that starts at about the same time as its standby goes first.
 constexpr Duration standby_courtesy = 2s;
@@ -124,7 +127,7 @@ bool ValveFlow::hand_over(Sent& sent) {
     const Instant now = around().now;
     const Instant issued = sent.issued;
     const auto give_up = [&](DropReason reason, std::string_view why) {
-        if (sent.way) return;
+        if (sent.way || sent.payload.size() == opening_bytes) return;
         around().drops.on_drop(spec().id, reason);
         end(sent, CommandOutcome::not_sent, why);
     };
@@ -293,7 +296,7 @@ FlowStatus ValveFlow::status() const {
     Lookout lookout(around().now);
     status.vacant = around().last_receipt == never && may_take(lookout);
     const auto route = routes_.best(around().now, around().gateways);
-    status.reachable = route && !may_be_fenced() && sent_.size() < max_unsettled;
+    status.reachable = route && !may_be_fenced() && sent_.size() < max_unsettled && !awaits_opening();
     if (!rival().empty()) {
         status.budget_left = rival_claim_.budget_left;
         status.bound = rival_claim_.bound;
@@ -320,6 +323,15 @@ std::optional<std::string> ValveFlow::rivals_obstacle(const FlowSpec& wanted) co
 void ValveFlow::settle(Lookout& lookout) {
     trips_ = watchdog_.is_too_short(lookout, spec());
     hand_over_again(lookout);
+    for (auto waiting = awaiting_bid_.begin(); waiting != awaiting_bid_.end();) {
+        if (!lookout.passed(receipt_due(*waiting))) {
+            ++waiting;
+            continue;
+        }
+        --around().commands_in_flight;
+        dispatch(*waiting, false);
+        waiting = awaiting_bid_.erase(waiting);
+    }
     // An application may date a command before the one ahead of it.
     for (Sent& sent : sent_) {
         if (sent.outcome || !lookout.passed(receipt_due(sent))) continue;
@@ -342,6 +354,7 @@ void ValveFlow::settle(Lookout& lookout) {
     silence().account_until(around().now);
     if (accounts_.settle(around().others) && charge_.held()) save();
     review_charge(lookout);
+    send_opening(lookout);
     if (!review_route() || lookout.passed(lease().end())) {
         in_reach_since_ = never;
         unexplained_misses_ = 0;
@@ -473,11 +486,26 @@ void ValveFlow::take_charge() {
     charge_.take(around().now <= around().gateways.majority_answered() + valve_memory);
     may_have_restarted_ = false;
     took_charge_ = around().now;
+    openings_ = 0;
     rival_stranded_since_ = never;
     around().bids.withdraw(spec().id);
     insisting_until_ = long_ago;
     reached_ = charge_.next_serial();
     save();
+}
+
+bool ValveFlow::awaits_opening() const {
+    return around().config.sends_openings && charge_.held() && !charge_.obeyed() && !unreadable_ &&
+           openings_ < most_openings;
+}
+
+void ValveFlow::send_opening(Lookout& lookout) {
+    while (awaits_opening() && review_route() && !may_be_fenced() && lookout.passed(next_opening_)) {
+        Sent opening{.serial = charge_.use_serial(), .payload = Payload(opening_bytes), .issued = around().now};
+        hand_over(opening);
+        ++openings_;
+        next_opening_ = around().now + opening_gap;
+    }
 }
 
 std::optional<RoutesDown::Choice> ValveFlow::review_route() {

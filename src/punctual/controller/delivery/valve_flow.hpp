@@ -94,6 +94,9 @@ private:
     bool has_let_a_primary_go_first(Lookout& lookout) const;
     void review_charge(Lookout& lookout);
     void take_charge();
+    /// See `ControllerConfig::sends_openings`.
+    [[nodiscard]] bool awaits_opening() const;
+    void send_opening(Lookout& lookout);
     void set_unreadable(bool unreadable);
     /// Sends the commands that have waited for a bid, or turns them down if it has failed.
     void end_wait_for_bid(Lookout& lookout);
@@ -150,6 +153,8 @@ private:
     Instant rival_heard_ = long_ago;
     Instant rival_stranded_since_ = never;  ///< Since when it has had no way to the valve, while this one has had one.
     Instant took_charge_ = long_ago;
+    int openings_ = 0;  ///< Sent since then.
+    Instant next_opening_ = long_ago;
     std::optional<std::uint16_t> life_;  ///< Of the valve, as in `BootReport`.
     bool may_have_restarted_ = false;    ///< And `charge_` has yet to be told.
 };

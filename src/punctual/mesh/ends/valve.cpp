@@ -169,6 +169,9 @@ void Valve::hand_over(Instant now, const Command& command) {
         if (now > command.expires) next_serial_ = command.serial + 1;
         obeyed_term_ = term_of(command.serial);
     }
+    // An opening's controller waits for the answer, even if the flash has made it late.
+    const bool is_opening = command.payload.size() == opening_bytes;
+    if (is_opening) reporter_.hurry(now);
     if (now > command.expires) {
         context_.drops.on_drop(flow_.id, DropReason::late_at_handover);
         return;
@@ -178,6 +181,7 @@ void Valve::hand_over(Instant now, const Command& command) {
     const bool new_block = command.serial / serial_block != (std::max(fence_, next_serial_) - 1) / serial_block;
     next_serial_ = command.serial + 1;
     obeyed_term_ = term_of(command.serial);
+    if (is_opening) return;
     // The seal's meaning may be from before units were filled in, so it is no label for the file's row.
     const Payload payload(command.payload, Label{});
     if (listener_.accepts(flow_.id, payload)) {
