@@ -121,7 +121,7 @@ Expected failures that became plain tests with the same steps are not listed. [C
 | `test_random_renewals.py` | The last two repeats wait 60 s, and not 5. A gateway that was off must refuse retired certificates in the end, and not at once, unless it was back when a renewal of the authority succeeded. No reading may come with them meanwhile, but no command is tried. The test also plays more |
 | `ChangingUnlikeChannels.KnownIssue*` | Its one seed stopped showing the bug, so it tries 3 to 12. Seed 1 has its floor of 18 marks again. The others have it only as a mean, and one gave 19 |
 | `AfterARehearsal.TheOriginalTakes*` | It checks only keys. A rehearsal's revocations and numbers reach the original again, as in 0.3.0, since to ignore them let a revoked client in |
-| `KnownIssueATakeoverBehindAPartition*` and `SteppedClocks.KnownIssue*` | Each is replaced by tests of the two ends apart. No test plays either case whole |
+| `KnownIssueATakeoverBehindAPartition*` and `SteppedClocks.KnownIssue*` | Each is replaced by tests of the two ends apart. Each case has since got a whole story, which fails without its fix: `Splits.AValveThatHasLostItsFence*` and `SteppedClocks.KeepTheMiss*` |
 
 ### New tests that show little
 
