@@ -19,6 +19,10 @@ SCENARIO = 'duration_s = 30\nscore = [10, 27]\n[[event]]\ntype = "power_off"\nat
 
 
 class WithNoController(SpreadTest):
+    def with_pt_1_unheard(self) -> dict[str, Any] | None:
+        devices = {each["device"]: each for each in self.attempt("links")}
+        return devices if devices and devices["PT-1"]["trouble"] == "never_heard" else None
+
     def test_a_dead_device_is_named(self) -> None:
         self.provision()
         self.start("air", self.plant, "--folder", self.copy("air"))
@@ -32,10 +36,9 @@ class WithNoController(SpreadTest):
         eventually(lambda: len({each["flow"] for each in self.readings()}) == 3)
         host.kill()
         # Nothing is refused in a plant's first 45 s.
-        eventually(lambda: any(each["trouble"] for each in self.attempt("links")), 90)
-        devices = {each["device"]: each for each in self.attempt("links")}
+        devices = eventually(self.with_pt_1_unheard, 90)
         self.assertEqual([name for name, each in devices.items() if each["trouble"]], ["PT-1"])
-        self.assertNotIn("good", {link["state"] for link in devices["PT-1"]["links"]})
+        self.assertEqual(devices["PT-1"]["parent"]["state"], "stale")
 
 
 class Links(LiveTest):
