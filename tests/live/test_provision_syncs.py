@@ -4,7 +4,7 @@ import re
 import shutil
 from pathlib import Path
 
-from live_plant import LiveTest, ServingTest
+from live_plant import LiveTest, ServingTest, eventually
 
 
 def unsynced(trace: str) -> set[Path]:
@@ -45,3 +45,14 @@ class ClientSyncs(ServingTest):
                   os.environ["PUNCTUAL"], "watch", "--for", "2", "--access", access)
         writer = next(text for file in self.scratch.glob("trace.*") if "added-gateways" in (text := file.read_text()))
         self.assertEqual({path for path in unsynced(writer) if path.is_relative_to(access)}, set())
+
+    def test_a_device_syncs_the_copied_file_of_a_new_key(self) -> None:
+        self.run_plant("--without", "PV-1")
+        field = shutil.copytree(self.state / "devices", self.scratch / "field")
+        trace = self.scratch / "trace"
+        trace.touch()
+        self.start("-D", "-f", "--seccomp-bpf", "-y", "-o", trace, "-e", "trace=fsync",
+                   os.environ["PUNCTUAL"], "devices", field, "PV-1", program=Path("strace"))
+        eventually(lambda: "under the new key" in self.punctual("renew", "plant-key", "--watch", "4", status=1))
+        shutil.copy(self.state / "devices/PV-1.device", field)
+        eventually(lambda: "PV-1.device" in trace.read_text())

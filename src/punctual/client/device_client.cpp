@@ -1,9 +1,11 @@
 #include "punctual/client/device_client.hpp"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <algorithm>
 
+#include "punctual/client/background_write.hpp"
 #include "punctual/client/valve_guard.hpp"
 #include "punctual/core/fillings.hpp"
 #include "punctual/core/names.hpp"
@@ -81,6 +83,12 @@ struct DeviceClient::Parts {
             return;  // Someone is still copying it here.
         }
         set_keys(newer);
+        // `renew` retires the former key once the new one is heard, and the copy that brought it may be only in memory.
+        if (!setup.former.key || std::exchange(synced_key, setup.keys.device) == setup.keys.device) return;
+        BackgroundWrite().start([file] {
+            net::require_success(fsync(net::open_file(file, O_RDONLY).number()) == 0, file.native());
+            net::sync_folder_of(file);
+        });
     }
 
     void set_keys(const DeviceSetup& newer) {
@@ -113,6 +121,7 @@ struct DeviceClient::Parts {
     host::RemoteRadios radios;
     Device device;
     net::Timer key_check;
+    Key synced_key{};
 };
 
 DeviceClient::DeviceClient(net::Loop& loop, const std::filesystem::path& setup_file, net::Connector radio,
