@@ -39,7 +39,6 @@ public:
         [[nodiscard]] bool cell_is_stranded(Instant since) const override { return only_way && now() >= since; }
         void set_wired_time(const std::optional<WiredTime>& time) override { wired_time = time; }
         void set_grant(const Grant& grant) override { grants[grant.flow] = grant; }
-        void entrust(FlowId /*flow*/, const Keepsake& given) override { keepsake = given; }
         void learn_serial(FlowId flow, Serial serial) override { learnt[flow] = serial; }
         void send_command(Instant /*now*/, FlowId flow, Serial serial, const Payload& /*payload*/, Instant /*expires*/,
                           Handling /*handling*/) override {
@@ -88,7 +87,6 @@ public:
         std::optional<WiredTime> wired_time;
         std::map<FlowId, Serial> learnt;
         std::map<FlowId, Grant> grants;
-        Keepsake keepsake;  ///< The last that it has left with a sensor.
         std::vector<Serial> commands;
         std::map<DropReason, std::size_t> drops;
     };

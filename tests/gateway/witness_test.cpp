@@ -74,47 +74,6 @@ TEST_F(ClientsFolder, AddsNothingToALossThatIsOnRecord) {
     EXPECT_EQ(loss_at(replaced + 5s), "");
 }
 
-/// A sensor has a keepsake from after the backups, and no client remembers anything.
-struct SensorsKeepsake : ClientsFolder {
-    SensorsKeepsake() {
-        stop();
-        const std::array backups{back_up(cluster, 0), back_up(cluster, 1)};
-        cluster.act(0, [](WiredSide& side, Instant now) {
-            side.on_proof(now, {.flow = sensor, .sent_after = now, .boot = BootReport{1}});
-        });
-        cluster.run_with_readings(5min, 1s);
-        lost = cluster.utc() - 1min;
-        for (const std::size_t gateway : {0, 1}) restore(cluster, gateway, backups.at(gateway));
-        cluster.run_for(10ms);
-        cluster.known_lives.clear();
-        start();
-    }
-    void repeat(const Keepsake& keepsake) {
-        cluster.act(1, [&](WiredSide& side, Instant now) { side.on_keepsake(now, keepsake); });
-        cluster.run_with_readings(5s, 100ms);
-    }
-
-    UtcTime lost;
-};
-
-TEST_F(SensorsKeepsake, ShowsJustTheLostTimeHoweverOftenItIsRepeated) {
-    repeat(cluster[0].keepsake);
-    const UtcTime later = cluster.utc() - 3s;
-    stop();
-    start();
-    repeat(cluster[0].keepsake);
-    expect_a_loss_on_record(cluster);
-    EXPECT_NE(loss_at(lost), "");
-    EXPECT_EQ(loss_at(lost - 10min) + loss_at(later), "");
-}
-
-TEST_F(SensorsKeepsake, CountsForNothingIfItIsAltered) {
-    Keepsake altered = cluster[0].keepsake;
-    altered.at(0) ^= 1;
-    repeat(altered);
-    EXPECT_TRUE(called_whole(cluster));
-}
-
 /// The client has been served by copies of both gateways' folders, while the originals were off.
 struct AfterCopiesHaveRun : ClientsFolder {
     void run_copies(bool is_drill) {

@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <memory>
 
-#include "punctual/core/crypto.hpp"
 #include "punctual/core/directory.hpp"
 #include "punctual/wire/replication.hpp"
 
@@ -47,9 +46,6 @@ struct GatewayConfig {
     std::uint64_t old_repair_bytes_per_s = std::uint64_t{8} << 20;
     /// The channels that it has started with. They are the plant's for as long as the lists name none.
     std::vector<std::uint8_t> first_channels;
-    /// How often some sensors get a new keepsake. Each is a write to their flash.
-    Duration keepsake_period = 5min;
-    Key plant_key{};  ///< Of the founding.
 };
 
 }  // namespace punctual

@@ -13,11 +13,6 @@ namespace {
 constexpr Duration place_life = 3s;
 constexpr Duration most_clock_disagreement = 10ms;
 
-GatewayConfig with_key(GatewayConfig config, const Key& plant_key) {
-    config.plant_key = plant_key;
-    return config;
-}
-
 }  // namespace
 
 /// Each side needs the other when it is made, so both are given this, which passes their calls on.
@@ -29,8 +24,7 @@ public:
           wall_clock(ports.wall_clock),
           boot_count_before(config.boot_count),
           root(now, root_config, ports.radios, ports.boot_counter, *this, ports.drops),
-          wired(now, with_key(std::move(config), root_config.plant_key),
-                {*this, ports.wire, ports.store, ports.wall_clock, ports.drops}) {
+          wired(now, std::move(config), {*this, ports.wire, ports.store, ports.wall_clock, ports.drops}) {
         has_wires = true;
     }
 
@@ -41,7 +35,6 @@ public:
 
     void on_arrival(Instant now, const Arrival& arrival) override { wired.on_arrival(now, arrival); }
     void on_proof(Instant now, const Proof& proof) override { wired.on_proof(now, proof); }
-    void on_keepsake(Instant now, ByteView keepsake) override { wired.on_keepsake(now, keepsake); }
     void on_route_down(Instant now, FlowId flow, const std::optional<PathReport>& path, Duration cost) override {
         wired.on_route_down(now, flow, path, cost);
     }
@@ -59,7 +52,6 @@ public:
     [[nodiscard]] bool cell_is_stranded(Instant since) const override { return root.cell_is_stranded(since); }
     [[nodiscard]] Coverage coverage(Instant now) const override { return root.coverage(now); }
     void set_grant(const Grant& grant) override { root.set_grant(grant); }
-    void entrust(FlowId flow, const Keepsake& keepsake) override { root.entrust(flow, keepsake); }
     void set_wired_time(const std::optional<WiredTime>& time) override { root.set_wired_time(time); }
     void on_stored_page(ByteView bytes) override { root.on_stored_page(bytes); }
     void learn_serial(FlowId flow, Serial serial) override { root.learn_serial(flow, serial); }

@@ -63,7 +63,6 @@ bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, w
                        ring.on_pong(now, peer, pong);
                    },
                    [&](const wire::Offer& offer) { repair.on_offer(now, peer, offer); },
-                   [&](const wire::StoresSeen& seen) { stores.on_marks(now, {}, seen); },
                    [&](wire::Want& want) { repair.on_want(peer, std::move(want)); },
                    [&](const wire::Page& page) { repair.on_page(now, peer, page); },
                    [&](const wire::SerialBlocks& news) {

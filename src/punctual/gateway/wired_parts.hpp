@@ -9,7 +9,6 @@
 #include "punctual/gateway/carried_commands.hpp"
 #include "punctual/gateway/checkpoint_keeper.hpp"
 #include "punctual/gateway/clients.hpp"
-#include "punctual/gateway/device_witnesses.hpp"
 #include "punctual/gateway/directory_keeper.hpp"
 #include "punctual/gateway/flow_notes.hpp"
 #include "punctual/gateway/grant_book.hpp"
@@ -77,7 +76,6 @@ struct WiredSide::Parts {
     BootKeeper boots;
     PlantClock clock;
     StoreTracker stores;
-    DeviceWitnesses witnesses;
     Replicator replicator;
     Repair repair;
     Clients clients;

@@ -39,7 +39,6 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
             find_note<std::vector<wire::DateStep>>(notes_at_start, PlantClock::steps_note)
                 .value_or(std::vector<wire::DateStep>{})),
       stores(now, config, directory.directory(), notes_at_start, {log, ring, clock}),
-      witnesses(now, config, stores, ring, ports.mesh),
       replicator(config, log, ring, to_peers, clock, ports.drops, counters, std::bind_front(&Parts::on_safe, this)),
       repair(config, log, ring, stores, clock, counters),
       clients(to_clients),
@@ -109,7 +108,6 @@ void WiredSide::Parts::tick(Instant now) {
     mesh_peers.follow(now);
     if (clock.update(now, ring)) log.set_passing_note(PlantClock::steps_note, to_note(clock.steps()));
     stores.tick(now);
-    witnesses.tick(now, clock.utc(now));
     log.tick(now, clock.utc(now), clock.known_error());
     scrubber.tick(now);
     repair.tick(now);
@@ -272,10 +270,8 @@ void WiredSide::on_arrival(Instant now, const Arrival& arrival) {
 void WiredSide::on_proof(Instant now, const Proof& proof) {
     Proof checked = proof;
     const FlowSpec* flow = parts_->directory.find(proof.flow);
-    if (proof.boot && flow != nullptr) {
+    if (proof.boot && flow != nullptr)
         checked.boot = parts_->boots.on_report(now, flow->device, *proof.boot, proof.sent_after);
-        parts_->witnesses.on_report(*flow);
-    }
     // A blackout of the gateways alone is no cold start.
     if (proof.sending) {
         const Duration age = std::min(least_age(*proof.sending), Parts::oldest_plant);
@@ -283,8 +279,6 @@ void WiredSide::on_proof(Instant now, const Proof& proof) {
     }
     parts_->clients.add(now, checked);
 }
-
-void WiredSide::on_keepsake(Instant now, ByteView keepsake) { parts_->witnesses.on_keepsake(now, keepsake); }
 
 void WiredSide::on_route_down(Instant now, FlowId flow, const std::optional<PathReport>& path, Duration cost) {
     parts_->clients.add(now, wire::RouteDown{flow, parts_->is_mute(now) ? std::nullopt : path, cost});

@@ -21,7 +21,6 @@ public:
     virtual void set_serving(Instant now, bool serving) = 0;
     [[nodiscard]] virtual bool cell_is_stranded(Instant since) const = 0;
     virtual void set_grant(const Grant& grant) = 0;
-    virtual void entrust(FlowId /*flow*/, const Keepsake& /*keepsake*/) {}
     virtual void set_wired_time(const std::optional<WiredTime>& time) = 0;
     virtual void learn_serial(FlowId flow, Serial serial) = 0;
     virtual void send_command(Instant now, FlowId flow, Serial serial, const Payload& payload, Instant expires,
@@ -55,7 +54,6 @@ public:
 
     void on_arrival(Instant now, const Arrival& arrival) override;
     void on_proof(Instant now, const Proof& proof) override;
-    void on_keepsake(Instant now, ByteView keepsake) override;
     void on_route_down(Instant now, FlowId flow, const std::optional<PathReport>& path, Duration cost) override;
     void on_serial_news(FlowId flow, Serial serial) override;
     void store_page(std::uint16_t page, ByteView bytes) override;

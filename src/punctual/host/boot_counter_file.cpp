@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <charconv>
-#include <fstream>
 
 #include "punctual/host/log_line.hpp"
 
@@ -72,8 +71,6 @@ void overwrite(const net::Descriptor& file, const std::string& text, const std::
 
 std::filesystem::path note_path(std::filesystem::path counter) { return counter.replace_extension(".note"); }
 
-std::filesystem::path keepsake_path(std::filesystem::path counter) { return counter.replace_extension(".seen"); }
-
 std::filesystem::path fence_path(std::filesystem::path counter, FlowId flow) {
     return counter.replace_extension(fmt::format(".{}.fence", number(flow)));
 }
@@ -97,17 +94,6 @@ BootCounterFile::BootCounterFile(const std::filesystem::path& path)
     std::tie(value_, fences_) = read_counter(path);
     if (value_ == 0) net::sync_folder_of(path);
     store(value_ + 1);
-    std::ifstream kept(keepsake_path(path), std::ios::binary);
-    for (char byte = 0; kept.get(byte);) keepsake_.push_back(static_cast<std::uint8_t>(byte));
-}
-
-void BootCounterFile::write_keepsake(const std::vector<std::uint8_t>& keepsake) {
-    keepsake_ = keepsake;
-    if (keeping_.valid() && keeping_.wait_for(0s) != std::future_status::ready) return;
-    keeping_ = std::async(std::launch::async,
-                          [path = keepsake_path(path_), text = std::string(keepsake.begin(), keepsake.end())] {
-                              overwrite(net::open_file(path, O_WRONLY | O_CREAT), text, path);
-                          });
 }
 
 void BootCounterFile::write(std::uint64_t value) {

@@ -39,9 +39,6 @@ public:
     /// of releases up to 0.2.0, and throws std::runtime_error if that is damaged.
     [[nodiscard]] Serial read_fence(FlowId flow) const override;
     void write_fence(FlowId flow, Serial serial) override;
-    /// It is in a file beside it too, which another thread overwrites in place.
-    [[nodiscard]] std::vector<std::uint8_t> read_keepsake() const override { return keepsake_; }
-    void write_keepsake(const std::vector<std::uint8_t>& keepsake) override;
     /// Leaves the file to the next start. Writing any other value then throws.
     void let_go();
 
@@ -57,8 +54,6 @@ private:
     std::uint64_t value_ = 0;
     mutable std::uint64_t stored_ = 0;
     mutable std::future<std::uint64_t> prepared_;
-    std::vector<std::uint8_t> keepsake_;
-    std::future<void> keeping_;
     bool has_stale_note_ = false;
     bool count_failed_ = false;
     bool fence_failed_ = false;

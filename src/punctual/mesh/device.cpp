@@ -136,8 +136,7 @@ private:
 
     bool on_grant(Instant now, const Grant& grant) override {
         const auto source = sources_.find(grant.flow);
-        if (source != sources_.end()) source->second.end.on_grant(now, {grant.flow, grant.state, grant.spare});
-        if (grant.keepsake.size() == keepsake_bytes) flash_.write_keepsake(grant.keepsake);
+        if (source != sources_.end()) source->second.end.on_grant(now, grant);
         const auto valve = valves_.find(grant.flow);
         if (valve != valves_.end()) valve->second.end.on_grant(now);
         return source != sources_.end() || valve != valves_.end();

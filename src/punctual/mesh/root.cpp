@@ -96,7 +96,6 @@ public:
 
     [[nodiscard]] const Blocks& blocks() const { return blocks_; }
     RootCarrier& carrier() { return *carrier_; }
-    GrantIssuer& grants() { return grants_; }
     Sink& sink() { return sink_; }
 
 private:
@@ -182,8 +181,6 @@ std::uint64_t Root::boot_count() const { return logic_->blocks().highest(); }
 void Root::go_on_air(Instant now, std::uint64_t first_count) { logic_->go_on_air(now, first_count); }
 
 void Root::set_grant(const Grant& grant) { logic_->set_grant(grant); }
-
-void Root::entrust(FlowId flow, const Keepsake& keepsake) { logic_->grants().entrust(flow, keepsake); }
 
 void Root::set_wired_time(const std::optional<WiredTime>& measured) {
     // An old measure would keep away the very readings that could correct it.

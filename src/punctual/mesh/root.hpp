@@ -27,8 +27,6 @@ public:
     /// Most copies are removed before this, but not all, and another gateway may hear the same one.
     virtual void on_arrival(Instant now, const Arrival& arrival) = 0;
     virtual void on_proof(Instant now, const Proof& proof) = 0;
-    /// A device says that it keeps this.
-    virtual void on_keepsake(Instant /*now*/, ByteView /*keepsake*/) {}
     /// This gateway's way down to a valve: once a second while there is one, and at once when it is lost.
     /// Of several gateways, the one with the least `cost` is best placed to send.
     virtual void on_route_down(Instant now, FlowId flow, const std::optional<PathReport>& path, Duration cost) = 0;
@@ -88,8 +86,6 @@ public:
     [[nodiscard]] Coverage coverage(Instant now) const;
     /// It stands until the next. A sensor is told when it is next heard.
     void set_grant(const Grant& grant);
-    /// It goes to that sensor once, when it is next heard.
-    void entrust(FlowId flow, const Keepsake& keepsake);
     /// Nothing while the gateway has no recent measure of it. It then tells the usual time.
     void set_wired_time(const std::optional<WiredTime>& measured);
     void learn_serial(FlowId flow, Serial serial);

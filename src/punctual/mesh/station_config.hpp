@@ -42,12 +42,6 @@ public:
         write(bits | count());
     }
 
-    /// Sixty more, with which a few sensors can show that every gateway and client has gone back. Give any value that
-    /// was written, best the last, or nothing.
-    [[nodiscard]] virtual std::vector<std::uint8_t> read_keepsake() const { return {}; }
-    /// Called about once in five minutes. It should neither wait nor throw.
-    virtual void write_keepsake(const std::vector<std::uint8_t>& /*keepsake*/) {}
-
     /// The boot count: the counter without such a term.
     [[nodiscard]] std::uint64_t count() const { return read() - fence_bits(); }
     void set_count(std::uint64_t count) { write(fence_bits() | count); }

@@ -16,8 +16,6 @@ public:
     [[nodiscard]] Network::Port& port() { return port_; }
     /// Makes an application's calls from outside the simulation. Only while it is running.
     void act(const std::function<void(ControlPort&)>& action);
-    /// Only while it is off.
-    void lose_folder() { stores_seen_ = {}; }
 
 private:
     void start() override;

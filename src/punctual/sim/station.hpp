@@ -20,11 +20,8 @@ public:
         return fences_.contains(flow) ? fences_.at(flow) : 0;
     }
     void write_fence(FlowId flow, Serial serial) override { fences_[flow] = serial; }
-    [[nodiscard]] std::vector<std::uint8_t> read_keepsake() const override { return keepsake_; }
-    void write_keepsake(const std::vector<std::uint8_t>& keepsake) override { keepsake_ = keepsake; }
 
 private:
-    std::vector<std::uint8_t> keepsake_;
     std::uint64_t value_ = 0;
     std::uint64_t note_ = 0;
     std::map<FlowId, Serial> fences_;

@@ -169,7 +169,7 @@ struct AdoptedStreams {
 
 using ToPeer = std::variant<Batch, Synced, Ping, Pong, Offer, Want, Page, SerialBlocks, DirectoryStamp, DirectoryUpdate,
                             BootCounts, Revoked, Checkpoints, PeerCustody, MeshBytes, Poll, PollAnswer, DirectorySaved,
-                            PlantKeys, AdoptedStreams, StoresSeen>;
+                            PlantKeys, AdoptedStreams>;
 
 }  // namespace punctual::wire
 

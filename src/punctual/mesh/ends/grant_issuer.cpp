@@ -83,8 +83,7 @@ std::optional<Grant> GrantIssuer::on_message(Instant now, const Message& message
     if (flow.held.spare == flow.grant.spare) {
         if (disobeys && now >= flow.sent_at + time_to_obey * (1 << flow.repeats)) {
             flow.repeats = std::min<std::uint8_t>(flow.repeats + 1, most_doublings);
-        } else if ((flow.held == flow.grant && now < flow.doubted_from && flow.keepsake.empty()) ||
-                   !take_turn_for_state(now)) {
+        } else if ((flow.held == flow.grant && now < flow.doubted_from) || !take_turn_for_state(now)) {
             return std::nullopt;
         }
     } else if (flow.grant.spare && !take_turn_to_spare(now)) {
@@ -92,8 +91,7 @@ std::optional<Grant> GrantIssuer::on_message(Instant now, const Message& message
     }
     flow.sent_at = now;
     flow.doubted_from = now + time_to_confirm * (std::exchange(flow.sent, true) ? 2 : 1);
-    flow.held = flow.grant;
-    return Grant{flow.grant.flow, flow.grant.state, flow.grant.spare, std::exchange(flow.keepsake, {})};
+    return flow.held = flow.grant;
 }
 
 std::optional<Grant> GrantIssuer::on_stray(Instant now, FlowId flow) {

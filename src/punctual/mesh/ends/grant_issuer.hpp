@@ -29,8 +29,6 @@ public:
     /// The gateway has received a message, or sent a command, which takes its radio as long as several.
     void on_traffic(Instant now, Direction direction);
     void set(const Grant& grant);
-    /// It goes with a repeat of the grant.
-    void entrust(FlowId flow, const Keepsake& keepsake) { entry(flow).keepsake = keepsake; }
     [[nodiscard]] Grant grant(FlowId flow) const;
     /// A report says that its sensor holds this.
     void on_held(Instant now, const Grant& held);
@@ -55,7 +53,6 @@ private:
         bool sent = false;             ///< Since it last changed.
         std::uint8_t asks = 0;         ///< For a report, since the last one came.
         Instant may_ask_at = Instant::min();
-        Keepsake keepsake;  ///< Yet to be sent.
     };
 
     Entry& entry(FlowId flow);

@@ -142,12 +142,9 @@ void Reporter::send(Instant now, Serial next_serial, const std::optional<PathRep
     routine_ = path->verdict != Verdict::over_rate && repeats_ == 0;
     if (repeats_ > 0) --repeats_;
     report_at_ = now + (routine_ ? draw_report_gap() : first_report_gap);
-    ProofBody body;
-    body.report = ProofBody::Report{*path,           next_serial,     word.sending, blocks_.report(),
-                                    word.held.state, word.held.spare, meaning_,     watchdog_};
-    submit(now, next_serial, std::move(body), haste(path->verdict));
-    if (Keepsake kept = blocks_.flash().read_keepsake(); routine_ && kept.size() == keepsake_bytes)
-        submit(now, next_serial, {.keepsake = std::move(kept)}, {});
+    const ProofBody::Report report{*path,           next_serial,     word.sending, blocks_.report(),
+                                   word.held.state, word.held.spare, meaning_,     watchdog_};
+    submit(now, next_serial, {.report = report}, haste(path->verdict));
 }
 
 Duration Reporter::draw_report_gap() {

@@ -262,10 +262,6 @@ bool Sink::take_proof(Instant now, const FlowSpec& spec, const Message& message,
     Listing& listing = *flows_[number(message.flow)];
     KeyDoubt& doubt = body && body->report ? listing.reports : listing.proofs;
     if (!believe(doubt, message.flow, contents, serial, sent)) return false;
-    if (!body->keepsake.empty()) {
-        listener_.on_keepsake(now, body->keepsake);
-        return true;
-    }
     Proof proof{.flow = message.flow, .next_serial = *serial, .sent_after = sent, .short_gap = body->short_gap};
     proof.weak_hop = message.weak_hop;
     if (body->report) {

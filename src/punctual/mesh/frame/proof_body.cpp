@@ -12,7 +12,7 @@ namespace punctual::mesh {
 namespace {
 
 // The first byte has a heartbeat's verdict, or else one of these.
-constexpr std::uint8_t gap_code = 6;  ///< Or a keepsake, by its length.
+constexpr std::uint8_t gap_code = 6;
 constexpr std::uint8_t report_code = 7;
 static_assert(number(Verdict::over_rate) < gap_code);
 
@@ -193,12 +193,10 @@ bool take_sibling(ByteReader& reader, ProofBody::Sibling& sibling, Serial block)
 }  // namespace
 
 Payload encode(const ProofBody& proof, Serial serial) {
-    const std::uint8_t code = proof.report ? report_code : proof.is_heartbeat() ? number(proof.verdict) : gap_code;
+    const std::uint8_t code = proof.report ? report_code : proof.short_gap ? gap_code : number(proof.verdict);
     Payload payload{static_cast<std::uint8_t>(code * ProofBody::beats + proof.beat % ProofBody::beats)};
     if (proof.report) {
         put_report(payload, *proof.report);
-    } else if (!proof.keepsake.empty()) {
-        payload.insert(payload.end(), proof.keepsake.begin(), proof.keepsake.end());
     } else if (proof.short_gap) {
         put_uint(payload, ByteTime::floor(*proof.short_gap), 1);
     } else {
@@ -215,9 +213,6 @@ std::optional<ProofBody> decode_proof(const Payload& payload, Serial serial) {
     bool sound = true;
     if (code == report_code) {
         sound = take_report(reader, proof.report.emplace(ProofBody::Report{}));
-    } else if (code == gap_code && reader.left() == keepsake_bytes) {
-        const ByteView keepsake = reader.take(keepsake_bytes);
-        proof.keepsake.assign(keepsake.begin(), keepsake.end());
     } else if (code == gap_code) {
         proof.short_gap = ByteTime::decode(static_cast<std::uint32_t>(reader.take_uint(1)));
     } else {

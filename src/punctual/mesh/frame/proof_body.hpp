@@ -7,7 +7,7 @@
 
 namespace punctual::mesh {
 
-/// The payload of a `Kind::proof` message: a heartbeat, a report, word of a short gap, or a keepsake.
+/// The payload of a `Kind::proof` message: a heartbeat, a report, or word of a short gap.
 struct ProofBody {
     struct Report {
         PathReport path;
@@ -42,9 +42,8 @@ struct ProofBody {
     /// These two are only a heartbeat's.
     Verdict verdict = Verdict::fits;
     boost::container::static_vector<Sibling, most_siblings> siblings;
-    Keepsake keepsake;  ///< It goes alone.
 
-    [[nodiscard]] bool is_heartbeat() const { return !report && !short_gap && keepsake.empty(); }
+    [[nodiscard]] bool is_heartbeat() const { return !report && !short_gap; }
 };
 
 /// Siblings are shorter in the block of the message's own `serial`.

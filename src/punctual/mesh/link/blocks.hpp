@@ -20,7 +20,6 @@ public:
     [[nodiscard]] std::uint64_t first() const { return first_; }
     [[nodiscard]] std::uint64_t highest() const { return highest_; }
     [[nodiscard]] BootReport report() const { return {highest_, life_}; }
-    [[nodiscard]] const BootCounter& flash() const { return flash_; }
 
     /// Acts as a new start, at `block` or above. For a node that has learnt that its flash has gone back.
     void begin_again(std::uint64_t block) {

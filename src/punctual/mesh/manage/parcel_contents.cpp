@@ -82,10 +82,6 @@ void code_grant(auto& io, auto& grant) {
     io.field(grant.flow, 16);
     io.field(grant.state, 3);
     io.field(grant.spare, 1);
-    bool has_keepsake = !grant.keepsake.empty();
-    io.field(has_keepsake, 1);
-    if (has_keepsake)
-        io.list(grant.keepsake, std::bit_width(keepsake_bytes), [&](auto& byte) { io.field(byte, byte_bits); });
 }
 
 }  // namespace
