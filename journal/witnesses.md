@@ -35,6 +35,7 @@ A sensor kept that in its flash and repeated it after each routine report, and g
 
 Why the budgets refilled was not traced. The likely cause is that the controller reads its checkpoints seconds before the mesh has formed. For the same reason, history is silent until a witness is heard.
 The prototype also misses a rollback of under five minutes, and its cost on the air was not measured. It is not in the product.
+It is the commit "Make some sensors witnesses of the stores", which the next one reverts. It lacks runs of the swarm, the cases, the scoreboard and a live plant, the manual's part, and a cure for the budgets.
 
 It could not end the needless losses below. Those need proof that nothing ran, which takes the word of every device, and not of a few.
 
