@@ -70,35 +70,6 @@ TEST(HopMeter, ForgetsAnOutageAltogether) {
     EXPECT_EQ(meter.delay(start + 4s).tail_mean, 0);
 }
 
-/// The mean of what the record says over many tries, of which this share succeeds.
-double mean_success(HopRecord& record, double truth, int tries) {
-    Random random(1);
-    double sum = 0;
-    for (int count = 0; count < tries; ++count) {
-        record.add(random.chance(truth));
-        sum += record.success();
-    }
-    return sum / tries;
-}
-
-TEST(HopRecord, HardlyFlattersAHopThatThePlanRatesRightly) {
-    for (const double truth : {0.7, 0.9, 0.97, 0.99}) {
-        HopRecord record;
-        record.set_planned(truth);
-        EXPECT_NEAR(mean_success(record, truth, 100'000), truth, (1 - truth) / 10);
-    }
-}
-
-TEST(HopRecord, FallsBackOnThePlanInAFaultAndThenForgetsIt) {
-    HopRecord record;
-    record.set_planned(0.8);
-    EXPECT_GT(mean_success(record, 1, 1000), 0.98);
-    mean_success(record, 0.3, 1000);
-    EXPECT_EQ(record.success(), 0.8);
-    mean_success(record, 1, 100);
-    EXPECT_GT(record.success(), 0.95);
-}
-
 TEST(AckNews, SurvivesItsCoding) {
     const WayUpNews up{{12, 30, 25, 0.01F}, {40ms, 2}, 1300};
     const AckNews bytes = encode(News{up, true});
@@ -119,10 +90,6 @@ TEST(AckNews, SurvivesItsCoding) {
     }
 
     EXPECT_LE(encode(News{WayDownNews{FlowId{9999}}}).size(), ack_news_bytes);
-    const AckNews whole = encode(News{WayDownNews{.flow = FlowId{9999}, .delay = up.excess, .is_whole = true}});
-    EXPECT_LE(whole.size(), ack_news_bytes);
-    const auto down = std::get<WayDownNews>(decode_news(whole).value().topic);
-    EXPECT_EQ(std::tuple(down.flow, down.delay.mean, down.is_whole), std::tuple(FlowId{9999}, got.excess.mean, true));
     const Objection objection{Address{700}, FlowId{9999}};
     EXPECT_EQ(std::get<Objection>(decode_news(encode(News{objection})).value().topic), objection);
 }

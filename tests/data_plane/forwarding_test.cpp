@@ -128,29 +128,6 @@ TEST(Forwarding, KnownIssueASlowSensorWithACleanRecordFitsThoughItsBoundDoesNot)
     expect_known_issue(path.verdict, {.right = testing::Ne(Verdict::fits), .at_worst = Verdict::fits});
 }
 
-/// A sound hop with one message a second each way, of which the plan expects four tries in ten to fail.
-TEST(Forwarding, TheBoundsOfAQuietHopOutgrowAPlanThatUnderratesIt) {
-    Rig rig(2);
-    rig.valves[valve] = {.id = valve, .direction = Direction::down, .period = 1s, .deadline = 110ms, .q = 0.9};
-    Sketch sketch(2);
-    sketch.appoint(1, 0, 100, 0);
-    sketch.window(0, 1, Use::down, 250);
-    sketch.route(valve, {0, 1});
-    for (LinkChannel& channel : sketch.plan[1].links.front().appointments.front().channels) channel.success = 0.6F;
-    sketch.link(0, 1, Use::down).windows.front().channel.success = 0.6F;
-    rig.start(sketch.plan);
-    const auto offer = [&] {
-        rig.send(1, level, {.deadline = 1s});
-        rig.send(0, valve, {500ms, 0, 0, Kind::command});
-    };
-    rig.repeat(1s, 2s, offer);
-    EXPECT_NE(assess(rig, 1, sensor(100ms)).verdict, Verdict::fits);
-    EXPECT_NE(rig.ways_down[valve].value().verdict, Verdict::fits);
-    rig.repeat(1s, 45s, offer);
-    EXPECT_EQ(assess(rig, 1, sensor(100ms)).verdict, Verdict::fits);
-    EXPECT_EQ(rig.ways_down[valve].value().verdict, Verdict::fits);
-}
-
 TEST(Forwarding, AReadingsBoundFollowsAHopThatItCannotSee) {
     Rig rig(4);
     rig.start(chain().plan);

@@ -113,6 +113,7 @@ std::optional<PathReport> Source::assess(Instant now) {
     const Verdict before = std::exchange(verdict_, forecast_.follow(now, path_->verdict));
     if (now < over_rate_until_) verdict_ = Verdict::over_rate;
     path_->verdict = verdict_;
+    record_.on_verdict(now, *path_, flow_.deadline);
     review_tenure(now);
     review_starvation(now);
     if (verdict_ != before) reporter_.on_verdict(now, verdict_);

@@ -12,9 +12,8 @@ namespace {
 constexpr double prior_weight = 32;
 /// After so many failures a sender takes another way.
 constexpr int planned_retries = 3;
-constexpr Duration meter_step = HopMeter::memory / 2;
-/// In tries. A `HopRecord` forgets gradually, at this rate.
-constexpr float record_memory = 256;
+/// A meter's step. A longer one steadies the bound, and holds a passing fade against the hop for longer.
+constexpr Duration meter_step = 2s;
 /// Keeps exp(theta X) finite. A hop that slow has a Chernoff bound far beyond Chebyshev's.
 constexpr double largest_exponent = 600;
 
@@ -109,20 +108,6 @@ DelaySamples planned_hop(Duration first, Duration gap, double success, Theta the
         left -= weight;
     }
     return samples;
-}
-
-bool HopRecord::add(bool succeeded) {
-    const double before = success();
-    tries_ += 1 - tries_ / record_memory;
-    failures_ += (succeeded ? 0.0F : 1.0F) - failures_ / record_memory;
-    if (failures_ > (1 - planned_) * tries_ + 1) tries_ = failures_ = 0;
-    return success() != before;
-}
-
-double HopRecord::success() const {
-    // With one more failure, and a deviation on top, luck seldom flatters a hop that the plan has rated rightly.
-    const double failures = failures_ + 1 + std::sqrt(failures_ + 1);
-    return tries_ > 0 ? std::max(planned_, 1 - failures / tries_) : planned_;
 }
 
 DelaySamples& HopMeter::present(Instant now) {

@@ -85,34 +85,11 @@ private:
 /// A hop that takes `first` if its first try succeeds, and `gap` more for each that fails.
 DelaySamples planned_hop(Duration first, Duration gap, double success, Theta theta);
 
-/// Corrects a plan that underrates a hop, by the hop's last few hundred tries. A `HopMeter` can't do that for a quiet
-/// hop, since it forgets too soon to outweigh the plan.
-///
-/// The record begins anew whenever it is worse than the plan's word. So it holds no fault against a hop that has
-/// mended.
-class HopRecord {
-public:
-    void set_planned(double success) { planned_ = success; }
-    /// Returns true if `success` has changed.
-    bool add(bool succeeded);
-    /// The plan's word, or a cautious estimate from the record if that is higher.
-    [[nodiscard]] double success() const;
-
-private:
-    double planned_ = 1;
-    float tries_ = 0;
-    float failures_ = 0;
-};
-
 /// One hop's delay over the last few seconds. It forgets in steps, since one long delay would outlast any exponential
 /// forgetting of exp(theta X).
 class HopMeter {
 public:
-    /// The longest that it keeps a sample. A longer time steadies the bound, and holds a passing fade against the hop.
-    static constexpr Duration memory = 4s;
-
-    /// What the plan and the `HopRecord` expect. It counts as a few samples, so it speaks only for a hop that is little
-    /// used.
+    /// What the plan expects. It counts as a few samples, so it speaks only for a hop that is little used.
     void set_prior(const DelaySamples& prior, Theta theta) {
         prior_ = prior;
         theta_ = theta;

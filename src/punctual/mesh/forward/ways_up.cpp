@@ -80,9 +80,10 @@ void WaysUp::set_links(std::span<LinkState> links) {
         // A failed try costs a whole wait for the next relay's turn, unless another window comes before that.
         // Failures come in runs, so each further window helps less.
         const std::size_t chances = link.appointments.empty() ? std::max<std::size_t>(link.windows.size(), 1) : 1;
-        record_.set_planned(1 - (1 - planned_success(link.plan)) / std::sqrt(static_cast<double>(chances)));
-        retry_gap_ = std::ranges::max(delays) - std::ranges::min(delays);
-        set_prior();
+        const double in_time = 1 - (1 - planned_success(link.plan)) / std::sqrt(static_cast<double>(chances));
+        const DelaySamples prior = planned_hop({}, std::ranges::max(delays) - std::ranges::min(delays), in_time, theta);
+        meter.set_prior(prior, theta);
+        planned_hop_ = prior.delay(theta);
         capacity_ = 1;
         for (const Appointment& slot : link.plan.appointments)
             capacity_ += room_in(timing.body_bytes_in(slot.length, 0));
@@ -96,19 +97,11 @@ void WaysUp::set_links(std::span<LinkState> links) {
     }
 }
 
-void WaysUp::set_prior() {
-    const DelaySamples prior = planned_hop({}, retry_gap_, record_.success(), theta);
-    meter.set_prior(prior, theta);
-    planned_hop_ = prior.delay(theta);
-}
-
 void WaysUp::add_sample(Instant now, Duration excess) {
     settled_at_ = std::min(settled_at_, now + settling_cycles * clock_.timing.cycle());
     if (now < settled_at_) return;
-    const bool kept_time = excess <= clock_.timing.tick;
-    if (record_.add(kept_time)) set_prior();
     if (excess > outlier_cycles * clock_.timing.cycle()) return meter.add_drop(now);
-    meter.add(now, kept_time ? 0us : excess);
+    meter.add(now, excess > clock_.timing.tick ? excess : 0us);
 }
 
 LinkState* WaysUp::appointed() const {

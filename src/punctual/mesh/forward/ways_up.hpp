@@ -27,7 +27,6 @@ public:
     /// Before `set_links`, for a way that is new.
     void forget_tries() {
         meter = {};
-        record_ = {};
         success = 1;
         settled_at_ = ways_.empty() ? Instant::min() : never;
     }
@@ -74,15 +73,12 @@ public:
 
 private:
     [[nodiscard]] Delay beyond(Instant now, const LinkState& link) const;
-    void set_prior();
 
     const SlotClock& clock_;
     const HopGuard& guard_;
     std::vector<Way> ways_;
     Delay usual_hop_;
     Delay planned_hop_;
-    HopRecord record_;      ///< Of whether messages kept the plan's time on this hop.
-    Duration retry_gap_{};  ///< What it costs one that does not.
     double capacity_ = 1;
     double reserve_ = 0;
     Instant settled_at_ = Instant::min();  ///< `never` until a new way's first sample.

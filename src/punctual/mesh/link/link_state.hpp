@@ -74,10 +74,8 @@ public:
     /// Of the commands so far. Lesser ones wait for these, so they have a meter of their own.
     std::uint8_t best_priority = lowest_priority;
     HopMeter lesser_meter;
-    HopRecord record;  ///< Of the tries with commands.
 
-    [[nodiscard]] bool is_lesser(std::uint8_t priority) const { return priority > best_priority; }
-    HopMeter& meter_for(std::uint8_t priority) { return is_lesser(priority) ? lesser_meter : meter; }
+    HopMeter& meter_for(std::uint8_t priority) { return priority <= best_priority ? meter : lesser_meter; }
 
 private:
     /// The chance that a recent fade or interferer still spoils the channel.
