@@ -118,6 +118,87 @@ TEST(AssumedMisses, AreNotAgedByReadingsFromBeforeTheirControllerDied) {
     EXPECT_EQ(plant.charged(), 0);
 }
 
+/// By period in milliseconds, and q. A whole lease's misses would leave none of these its reserve.
+struct SmallBudget : testing::TestWithParam<std::pair<int, double>> {
+    /// Kills the controller once the sensor has been unheard for so long, and starts another at once.
+    static void crash(Plant& plant, Duration unheard) {
+        ASSERT_EQ(plant.status().state, FlowState::admitted);
+        plant.heard = false;
+        plant.run(unheard);
+        plant.kill_controller(true);
+        plant.heard = true;
+        plant.start_controller();
+        plant.run(15s);
+    }
+
+    Duration period = GetParam().first * 1ms;
+    double q = GetParam().second;
+};
+INSTANTIATE_TEST_SUITE_P(Sensors, SmallBudget,
+                         testing::Values(std::pair(50, 0.99), std::pair(100, 0.99), std::pair(500, 0.996),
+                                         std::pair(1000, 0.997)));
+
+TEST_P(SmallBudget, OutlastsACrashOfItsController) {
+    for (Duration phase = 0ms; phase < 1s; phase += 170ms) {
+        Plant plant(period, period, q);
+        plant.run(20s + phase);
+        crash(plant, 0s);
+        EXPECT_EQ(plant.status().state, FlowState::admitted) << plant.status().reason;
+    }
+}
+
+TEST_P(SmallBudget, DoesSoLongAfterAPauseInItsReadings) {
+    Plant plant(period, period, q);
+    plant.run(20s);
+    plant.next_reading += 450ms;
+    plant.next_proof = plant.next_reading;
+    plant.run(10s);
+    crash(plant, 0s);
+    EXPECT_EQ(plant.status().state, FlowState::admitted) << plant.status().reason;
+}
+
+TEST_P(SmallBudget, IsChargedAllThatWasLostBeforeACrash) {
+    for (Duration unheard = 0ms; unheard < 2200ms; unheard += 70ms) {
+        Plant plant(period, period, q);
+        plant.run(10s + 3 * unheard);
+        crash(plant, unheard);
+        EXPECT_GE(plant.charged(), plant.missed) << to_ms(unheard);
+    }
+}
+
+/// It has no alarms, so its lease ends between any two of its readings.
+struct SteadyDetector : testing::Test, Plant {
+    SteadyDetector() : Plant(4s, 4s, 0.999) {}
+    void SetUp() override {
+        run(25s);
+        lose_a_reading();
+        ASSERT_EQ(missed, 1);
+    }
+
+    void lose_a_reading(bool restarts = false) {
+        run_until_due_in(0s);
+        heard = false;
+        run(tick);
+        if (restarts) power_up(wait_at_start(spec));
+        run(10s);
+        heard = true;
+        run(60s);
+    }
+};
+
+TEST_F(SteadyDetector, ReturnsAfterOneMissAndStays) {
+    ASSERT_EQ(status().state, FlowState::admitted) << status().reason;
+    const std::size_t marks = seat->marks(pressure).size();
+    run(5min);
+    EXPECT_EQ(seat->marks(pressure).size(), marks);
+}
+
+TEST_F(SteadyDetector, KeepsItsWindowThroughFurtherOutagesAndRestarts) {
+    for (const bool restarts : {true, false, true}) lose_a_reading(restarts);
+    EXPECT_LE(missed, 2);
+    EXPECT_EQ(status().cause, Cause::budget_spent);
+}
+
 TEST_F(GasDetector, LosesNothingByAControllerThatExitsBeforeItHasHeardIt) {
     run_until_due_in(7900ms);
     exit_controller();
