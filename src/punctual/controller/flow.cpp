@@ -141,11 +141,7 @@ Instant Flow::review() {
     // A successor must answer for the promises that are open, and for no others.
     lookout.passed(ready_until_);
     const Unsaved open = unsaved();
-    // A smaller escrow for a stop is worth a checkpoint only if the larger would keep a sensor out.
-    const auto leaves_reserve = [&](int misses) { return budget_left() - misses >= reserve(budget_); };
-    const bool spares_successor = spec_.direction == Direction::up && open.if_stopped < escrow_.saved().if_stopped &&
-                                  leaves_reserve(open.if_stopped) && !leaves_reserve(escrow_.saved().if_stopped);
-    if (spares_successor || std::min(open.if_cut_off, budget_) != escrow_.saved().if_cut_off ||
+    if (std::min(open.if_cut_off, budget_) != escrow_.saved().if_cut_off ||
         std::min(open.if_stopped, budget_) > escrow_.saved().if_stopped || open.until != escrow_.saved().until)
         save();
     if (wanted_) change(FlowSpec(*wanted_));

@@ -20,8 +20,6 @@ constexpr double slowest_fades_by = 0.99;
 constexpr Duration usual_silence = 400ms;
 // A controller that is seen to stop had saved all that was due this long before.
 constexpr Duration unsaved_at_a_stop = usual_silence + beat_period;
-// Readings often take this long, so a flow that allowed for less would be saved all the time.
-constexpr Duration briefest_silence = 100ms;
 // A checkpoint is renewed so much before its time, since it waits for the next beat.
 constexpr Duration renewal_lead = 2 * beat_period;
 // By then the device has usually answered its grant with a report, which costs the gateways nothing.
@@ -211,8 +209,8 @@ void ReadingFlow::settle(Lookout& lookout) {
             follow_exit(lookout);
             if (const std::optional<Instant> due = renewal()) lookout.passed(*due - renewal_lead);
             // By then, its checkpoint allows for too little.
-            if (admission().admitted()) lookout.passed(escrow_for_a_stop_lasts_until());
-            if (const std::optional<BriefEscrow> brief = brief_escrow()) lookout.passed(brief->until);
+            if (admission().admitted() && pace().declared() < usual_silence)
+                lookout.passed(settled_until_ + usual_silence);
             if (admission().admitted() && may_burst(spec())) lookout.passed(silent_too_long_at());
             // Only a promised miss can make a mark due.
             const Instant promised_from = admission().admitted() ? admission().admitted_from() : around().now;
@@ -420,9 +418,6 @@ Instant ReadingFlow::budget_lasts_until() const {
 }
 
 Instant ReadingFlow::budget_lasts_until(Duration closest) const {
-    // Its next reading may use up the budget, and the one after that is a whole lease later.
-    if (risks_one_at_a_time() && closest >= notice && budget_left() - queued_.count() == 1)
-        return mark_due(settled_until_, 0us);
     // An alarm's first and a new life's may both come at once. The smallest budget has no room to allow for that.
     const int second_at_once = may_burst(spec()) && budget() > 2 ? 1 : 0;
     return may_exceed_at(budget_left() - second_at_once - queued_.count(), closest);
@@ -537,20 +532,12 @@ int ReadingFlow::at_risk() const {
 }
 
 int ReadingFlow::reserve(int budget) const {
-    // The mesh has no bound for a q that allows only one miss.
-    if (risks_one_at_a_time() && budget > 1) return 1;
     // A smaller budget ends an outage's promise sooner, so it needs no more than most of itself.
     return static_cast<int>(
         std::max<std::int64_t>(2, std::min<std::int64_t>(notice / spec().min_period + 2, budget * 3 / 4)));
 }
 
 Instant ReadingFlow::silent_too_long_at() const { return settled_until_ + pace().declared() + usual_silence; }
-
-Instant ReadingFlow::escrow_for_a_stop_lasts_until() const {
-    if (pace().declared() < usual_silence) return settled_until_ + usual_silence;
-    const Duration spacing = scaled(pace().declared(), untold_gap);
-    return next_sent(spacing) + (unsaved_at_a_stop / pace().declared() + 1) * spacing - renewal_lead;
-}
 
 std::int64_t ReadingFlow::many_waiting() const { return waiting_.size() > briefly_waiting ? std::ssize(waiting_) : 0; }
 
@@ -570,25 +557,13 @@ Unsaved ReadingFlow::unsaved() const {
     const bool unheard = marked || promised_until >= silent_too_long_at();
     Unsaved open = unsaved_at(unheard ? spec().min_period : pace().declared());
     if (const std::optional<Instant> due = renewal()) open.until = *due + notice;
-    if (const std::optional<BriefEscrow> brief = brief_escrow(); brief && !unheard && around().now < brief->until)
-        open.if_stopped = std::min(open.if_stopped, brief->misses);
     return open;
-}
-
-std::optional<ReadingFlow::BriefEscrow> ReadingFlow::brief_escrow() const {
-    const int to_spare = budget_left() - reserve(budget());
-    if (notice / pace().declared() < to_spare || !may_promise() || owed() > 0) return std::nullopt;
-    const Duration spacing = scaled(pace().declared(), untold_gap);
-    const Duration silence = std::min(usual_silence, to_spare * spacing - beat_period - 1us);
-    if (silence < briefest_silence) return std::nullopt;
-    return BriefEscrow{static_cast<int>((silence + beat_period) / spacing) + 1, next_sent(spacing) + silence};
 }
 
 // A controller that dies leaves no word of when. For most flows, the miss that its successor must then assume is soon
 // out of the window, or does no harm there. The others are saved after each reading, and twice before the next.
 std::optional<Instant> ReadingFlow::renewal() const {
-    if (pace().declared() <= notice || !may_promise() || left_ || !next_ ||
-        budget_left() > std::max(reserve(budget()), 2))
+    if (pace().declared() <= notice || !may_promise() || left_ || !next_ || budget_left() > reserve(budget()))
         return std::nullopt;
     const std::optional<Instant> next_reading = succession_.record().due(*next_, spec().period);
     if (!next_reading) return std::nullopt;

@@ -66,21 +66,6 @@ private:
     /// When a checkpoint that is written now would have to be renewed, if it is to say that the next reading is not
     /// among its further misses.
     [[nodiscard]] std::optional<Instant> renewal() const;
-    /// The earliest that the reading `next_` was sent, if readings are this far apart.
-    [[nodiscard]] Instant next_sent(Duration spacing) const {
-        return std::max(settled_until_, last_arrived_ + spacing);
-    }
-    /// If no news has come by then, the checkpoint must allow for a whole lease.
-    [[nodiscard]] Instant escrow_for_a_stop_lasts_until() const;
-    /// Until then, at most so many readings can have missed unsaved if the controller stops.
-    struct BriefEscrow {
-        int misses = 0;
-        Instant until;
-    };
-    /// For a flow that the usual escrow would keep out after a crash. It is saved again as soon as a reading is late.
-    [[nodiscard]] std::optional<BriefEscrow> brief_escrow() const;
-    /// Whether no two of its readings fit in one lease, even across a restart or a pause.
-    [[nodiscard]] bool risks_one_at_a_time() const { return !may_burst(spec()) && spec().period >= 2 * notice; }
     /// Saves when a planned exit begins, and again if it does not come.
     void follow_exit(Lookout& lookout);
     /// The most readings this far apart that a planned exit has left open.
