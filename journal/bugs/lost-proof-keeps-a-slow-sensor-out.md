@@ -18,4 +18,10 @@ The fix acted in 2 of the suite's 54 other swarm seeds, and both keep every prom
 **Still open.** The first part, which is the better one to mend, and may make this fix needless. A trial build replaced the plan's word after 100 samples, if under a third as many were delayed as planned.
 Acting from 143 s, that alone brought the flow back at 163 s. It would act in 4 of the 6 other seeds tried, so it needs a wide run first.
 
+**Tried next.** A `HopRecord` counts a hop's last few hundred tries. Where a cautious estimate from those is better than the plan's word, it takes that word's place. The fix above was deleted.
+A quiet hop that the plan rated at 0.6 then fitted within 45 s, both ways. The small rows of draw 23 moved by 0.002 at most. Together with [whole delays of commands](commands-waits-at-relays-are-not-bounded.md), 5 of the swarm's seeds 101 to 200 failed, as many as before.
+
+It was undone because five tests failed with it, and none was traced: two of restarts in turn at seed 14, the jammed band, swarm seed 54115, and one among seeds 31 to 40.
+The work is in the commit "Correct underrated hops, and bound commands' waits at relays", which the next one reverts.
+
 **Test.** `CleanRecord.ComesBackOnceOnALaterPathThatIsOnlyJustTooSlow`, and the seed in `SwarmTrials`.
