@@ -61,17 +61,21 @@ TEST_F(SlowLink, AMarkThatLayInASocketIsNotBelieved) {
 TEST_F(SlowLink, ASensorIsShownAsTheControllerOfItsLoopHasIt) {
     const auto valve = [](int id) { return FlowSpec{.id = static_cast<FlowId>(id), .direction = Direction::down}; };
     mirror.set_directory({.flows = {{"PT", "L", {.id = flow}}, {"PV", "l", valve(1)}, {"XV", "M", valve(2)}}});
+    Serial serial = 0;
     const auto say = [&](std::uint64_t keeper, int valve_id, FlowState state) {
         mirror.heard(now, {.keeper = keeper, .sent_after = now});
         mirror.take(now, keeper, {.flow = valve(valve_id).id, .state = number(admitted), .in_charge = true});
-        mirror.take(now, keeper, row(1, state));
+        mirror.take(now, keeper, row(++serial, state));
         return shown(admitted);
     };
     hear(4s, {0ms}, {row(1, admitted)});
-    EXPECT_EQ(say(2, 2, refused), refused) << "the first keeper has no valve";
-    EXPECT_EQ(say(3, 1, degraded), degraded);
-    hear(100ms, {0ms}, {row(1, admitted)});
-    EXPECT_EQ(say(2, 2, refused), degraded);
+    EXPECT_EQ(say(2, 2, refused), refused) << "outside its loop, no promise hides a mark";
+    EXPECT_EQ(say(2, 2, admitted), admitted);
+    hear(100ms, {0ms}, {row(2, degraded)});
+    EXPECT_EQ(say(2, 2, admitted), degraded);
+    EXPECT_EQ(say(3, 1, admitted), admitted);
+    hear(100ms, {0ms}, {row(2, degraded)});
+    EXPECT_EQ(say(2, 2, refused), admitted);
 }
 
 /// The first keeper has admitted the flow, and gone.

@@ -114,7 +114,8 @@ std::string verdict_text(const Plant& plant, const Fix& fix, bool added) {
 std::string totals_text(const Plant& plant, const Trial& trial) {
     return fmt::format("share {:.3f}, {} of {} flows admitted, {} of {} loops whole{}\n",
                        promised_share(trial.findings.all.counts), trial.count_admitted(), trial.admitted.size(),
-                       count_whole_loops(plant, trial), trial.findings.loops, breach_text(trial));
+                       trial.findings.loops - lost_loops(plant, trial).size(), trial.findings.loops,
+                       breach_text(trial));
 }
 
 std::string first_few(const std::vector<std::string>& names) {

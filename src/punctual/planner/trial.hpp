@@ -68,8 +68,5 @@ double promised_share(const report::Counts& counts);
 
 /// The loops with a flow that was not admitted throughout.
 std::set<std::string> lost_loops(const Plant& plant, const Trial& trial);
-inline std::size_t count_whole_loops(const Plant& plant, const Trial& trial) {
-    return trial.findings.loops - lost_loops(plant, trial).size();
-}
 
 }  // namespace punctual::planner

@@ -66,10 +66,10 @@ Mirror::Authority Mirror::authority(std::uint64_t keeper, const wire::StatedStat
     if (stated.in_charge) return Authority::in_charge;
     if (stated.state == number(FlowState::pending)) return Authority::undecided;
     const auto known = keepers_.find(keeper);
-    if (known == keepers_.end() || known->second.valves.empty()) return Authority::decided;
     const auto [first, last] = valves_of_loop_.equal_range(stated.flow);
     const auto has = [&](const auto& valve) { return known->second.valves.contains(valve.second); };
-    return std::any_of(first, last, has) ? Authority::has_a_valve_of_the_loop : Authority::has_a_valve;
+    if (known != keepers_.end() && std::any_of(first, last, has)) return Authority::has_a_valve_of_the_loop;
+    return stated.state == number(FlowState::admitted) ? Authority::admitted : Authority::marked;
 }
 
 bool Mirror::heard(Instant now, const wire::Statuses& statuses) {

@@ -55,7 +55,7 @@ public:
     bool tells(FlowStatus& change);
 
 private:
-    enum class Authority : std::uint8_t { undecided, decided, has_a_valve, has_a_valve_of_the_loop, in_charge };
+    enum class Authority : std::uint8_t { undecided, admitted, marked, has_a_valve_of_the_loop, in_charge };
 
     struct Taken {
         std::uint64_t keeper = 0;
