@@ -53,13 +53,15 @@ class AgainstSim(ProgramTest):
         later = self.scenario('type = "open"\nat_s = 110\nflows = ["PV.OUT"]')
         self.assertEqual(self.answer("sim", plant, later)["offered_per_s"], 0)
         totals = self.answer("plan", plant, later, "--no-headroom")["scenario"]
-        self.assertEqual((totals["not_admitted"], totals["loops_held"]), (0, 1))
+        self.assertEqual((totals["not_admitted"], totals["loops_held"]), (0, 0))
+        self.assertIn("not open or not decided by then: PV.OUT", self.punctual("plan", plant, later, "--no-headroom"))
 
-    def test_a_loop_that_opens_later_has_its_single_points_of_failure(self) -> None:
+    def test_a_loop_that_opens_later_or_closes_has_its_single_points_of_failure(self) -> None:
         plant = self.plant(["RP,repeater,6,0", "PV,actuator,12,0"], ["PV.OUT,PV,down,250,,200,0.95,L"])
-        later = self.scenario('type = "open"\nat_s = 120\nflows = ["PV.OUT"]')
-        losses = self.answer("plan", plant, later, "--any-one-loss")["losses"]
-        self.assertEqual([loss["device"] for loss in losses if loss["loops_lost"]], ["RP"])
+        for life in "at_s = 120", "at_s = 10\nfor_s = 70":
+            batch = self.scenario(f'type = "open"\n{life}\nflows = ["PV.OUT"]')
+            losses = self.answer("plan", plant, batch, "--any-one-loss")["losses"]
+            self.assertEqual([loss["device"] for loss in losses if loss["loops_lost"]], ["RP"], life)
 
     def test_a_fix_reaches_a_flow_that_opens_later(self) -> None:
         plant = self.plant(["PT,sensor,17,0"], ["PT.PV,PT,up,250,,200,0.9,A"])

@@ -113,6 +113,10 @@ Losses find_losses(const Plant& plant, const std::optional<Scenario>& scenario, 
         excerpt(whole, moment_of_interest(whole), loss_delay + options.watch.value_or(loss_watch), full_settling);
     const TrueTime loss_time{part.score_from + loss_delay};
     part = with_every_flow(part, {loss_time, loss_time + 1us});
+    // A flow that closed would seem to have recovered.
+    for (Event& event : part.events) {
+        if (std::holds_alternative<event::Open>(event.what)) event.lasts.reset();
+    }
     part.seed = options.seed;
     Trunk trunk(plant, part, options);
     Losses found{trunk.grow()};

@@ -70,11 +70,11 @@ std::string trial_text(const Plant& plant, const Plan& plan, const Trial& trial)
     return text;
 }
 
-Json totals_json(const Plant& plant, const Trial& trial) {
+Json totals_json(const Trial& trial) {
     return {{"admitted", trial.count_admitted()},
             {"not_admitted", trial.admitted.size() - trial.count_admitted()},
             {"loops", trial.findings.loops},
-            {"loops_held", count_whole_loops(plant, trial)},
+            {"loops_held", trial.findings.loops_held},
             {"promises_kept", trial.findings.breaches.empty()}};
 }
 
@@ -118,8 +118,7 @@ std::string sharing_text(const Plant& plant, const Plan& plan) {
 Json offers_json(const Plant& plant, const Plan& plan, const Offers& offers) {
     Json taken{{"withdrawn", offers.withdrawn}, {"in_vain", offers.in_vain}};
     for (std::size_t i = 0; i < offers.trials.size(); ++i)
-        (taken[plan.trials[i].name] = totals_json(plant, offers.trials[i]))["displaced"] =
-            displaced(plant, plan, offers, i);
+        (taken[plan.trials[i].name] = totals_json(offers.trials[i]))["displaced"] = displaced(plant, plan, offers, i);
     return taken;
 }
 
@@ -129,7 +128,7 @@ std::string plan_json(const Plant& plant, const Plan& plan, const PlanOptions& o
     const Names names(plant.directory);
     Json result = heading_json(plant, options);
     result["watched_s"] = plan.trials.front().watched_s();
-    for (const Trial& trial : plan.trials) result[trial.name] = totals_json(plant, trial);
+    for (const Trial& trial : plan.trials) result[trial.name] = totals_json(trial);
     if (!plan.offers.trials.empty()) result["with_offers"] = offers_json(plant, plan, plan.offers);
     if (!plan.rates.trials.empty()) result["with_rates"] = offers_json(plant, plan, plan.rates);
     if (plan.trials.size() > 1) {
@@ -170,10 +169,18 @@ std::string plan_text(const Plant& plant, const Plan& plan, const PlanOptions& o
                             quiet ? "Quiet"
                                   : fmt::format("Scenario from {:g} to {:g} s", to_seconds(plan.watched_from),
                                                 to_seconds(plan.watched_from) + trial.watched_s()),
-                            trial.count_admitted(), trial.admitted.size(), count_whole_loops(plant, trial),
+                            trial.count_admitted(), trial.admitted.size(), trial.findings.loops_held,
                             trial.findings.loops, breach_text(trial));
         if (const auto loops = lost_loops(plant, trial); !loops.empty())
             text += fmt::format("  loops lost: {}\n", fmt::join(loops, ", "));
+        std::vector<std::string> untried;
+        for (std::size_t i = 0; i < trial.admitted.size(); ++i) {
+            if (trial.admitted[i] && trial.findings.flows[i].last.state == report::State::pending)
+                untried.push_back(plant.directory.flows[i].name);
+        }
+        if (!untried.empty())
+            text += fmt::format("  counted, though not open or not decided by then: {}\n",
+                                first_few({untried.begin(), untried.end()}));
     }
     if (plan.later_events > 0)
         text += fmt::format("Events that begin later, and so played no part: {}\n", plan.later_events);
