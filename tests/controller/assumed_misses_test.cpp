@@ -118,6 +118,36 @@ TEST(AssumedMisses, AreNotAgedByReadingsFromBeforeTheirControllerDied) {
     EXPECT_EQ(plant.charged(), 0);
 }
 
+/// Kills the controller once the sensor has been unheard for so long, and starts another at once.
+void crash(Plant& plant, Duration unheard) {
+    ASSERT_EQ(plant.status().state, FlowState::admitted);
+    plant.heard = false;
+    plant.run(unheard);
+    plant.kill_controller(true);
+    plant.heard = true;
+    plant.start_controller();
+    plant.run(50s);
+}
+
+TEST(AssumedMisses, KnownIssueOneCrashOfItsControllerKeepsASoundSensorOut) {
+    Plant plant(100ms, 100ms, 0.99);
+    plant.run(20s);
+    crash(plant, 0s);
+    ASSERT_EQ(plant.missed, 0);
+    expect_known_issue(plant.status().state, {.right = FlowState::admitted, .at_worst = FlowState::refused});
+}
+
+TEST(AssumedMisses, KnownIssueACrashHidesAMissOfASlowSensor) {
+    int most_hidden = 0;
+    for (Duration unheard = 0ms; unheard < 2200ms; unheard += 70ms) {
+        Plant plant(1s, 1s, 0.997);
+        plant.run(10s + 3 * unheard);
+        crash(plant, unheard);
+        most_hidden = std::max(most_hidden, plant.missed - plant.charged());
+    }
+    expect_known_issue(most_hidden, {.right = testing::Eq(0), .at_worst = testing::Eq(1)});
+}
+
 TEST_F(GasDetector, LosesNothingByAControllerThatExitsBeforeItHasHeardIt) {
     run_until_due_in(7900ms);
     exit_controller();
