@@ -99,10 +99,30 @@ TEST_F(OutdatedParts, AValveThatGetsItsFileWithTheRowIsNotMarked) {
     EXPECT_THAT(seat.marks(valve), IsEmpty());
 }
 
+TEST_F(OutdatedParts, AWatchdogIsJudgedByTheListedDeadlineThoughTheControllerKeepsItsOld) {
+    command_delay = 20ms;
+    Seat& seat = admitted_valve();
+    spec_of(valve).deadline = 1ms;
+    ++directory.version;
+    tell(wire::DirectoryUpdate{directory});
+    report_watchdog(longest_gap());
+    commands(seat, 12);
+    EXPECT_THAT(seat.controller.status(valve).change_waiting, testing::Not(IsEmpty()));
+    EXPECT_THAT(seat.marks(valve), IsEmpty());
+}
+
+TEST_F(OutdatedParts, TheWatchdogOfAValveThatIsOffIsUnknown) {
+    Seat& seat = admitted_valve();
+    valve_alive = false;
+    run_for(3s);
+    EXPECT_EQ(seat.controller.status(valve).watchdog, std::nullopt);
+}
+
 TEST_F(OutdatedParts, OfTheWatchdogsThatGatewaysRememberTheLatestCounts) {
     Seat& seat = add({valve});
     run_for(1s);
     for (const Duration age : {20s, 10s, 30s}) tell(wire::Fences{.watchdogs = {{valve, age / 100, age}}});
+    prove(valve);
     run_for(1s);
     EXPECT_EQ(seat.controller.status(valve).watchdog, 100ms);
 }

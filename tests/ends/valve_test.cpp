@@ -426,6 +426,17 @@ TEST_F(Watchdog, FiresOnceForEachSilence) {
     EXPECT_EQ(watchdogs, due);
 }
 
+TEST_F(Watchdog, IsReportedWithEachCommandWhileItFiresBetweenThem) {
+    join();
+    for (Serial serial = 100; serial < 110; ++serial) {
+        gateway.proofs.clear();
+        command(flow, serial);
+        run_for(patience() + 1s);
+        const auto tells = [&](const Proof& proof) { return proof.watchdog == patience(); };
+        EXPECT_TRUE(serial < 102 || std::ranges::any_of(gateway.proofs, tells)) << serial;
+    }
+}
+
 TEST_F(Watchdog, StartsAfreshWhenTheFlowOpensAgain) {
     join();
     relay(issued(100));

@@ -138,6 +138,13 @@ TEST_F(AfterARehearsal, ABackupTakesNothingFromItThoughTheOriginalHasNotBeenUsed
     expect_changed(false);
 }
 
+// It leaves the same files as the plant of the next test.
+TEST_F(AfterARehearsal, KnownIssueThatIsNotDeclaredTheOriginalTakesItsKeys) {
+    change_a_copy(false);
+    recall_renewals(state);
+    expect_known_issue(StateKeys(state).renewed.version > 0, {.right = false, .at_worst = true});
+}
+
 TEST_F(CopiedState, ThatWasTheRealPlantPassesItsChangesToTheOriginal) {
     expect_changed(false);
     change_a_copy(false);

@@ -54,8 +54,8 @@ class SlowerValve(ServingTest):
         (self.plant / "flows.csv").write_text(FAILING_SAFE.replace("down,250", "down,700"))
         self.punctual("apply", self.plant)
         (self.plant / "flows.csv").write_text(FAILING_SAFE.replace("down,250", "down,2000"))
-        for options in [], ["--files-copied"]:
-            [outcome] = self.attempt("apply", self.plant, *options)
+        for options in "", "--files-copied":
+            [outcome] = self.attempt("apply", self.plant, *options.split())
             self.assertEqual(len(outcome["kept"]), 1)
 
     def test_one_whose_trial_of_a_faster_period_is_undone_runs_on(self) -> None:

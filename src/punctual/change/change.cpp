@@ -32,6 +32,8 @@ constexpr Duration worth_saying = 3s;
 constexpr Duration lock_patience = 10s;
 /// A device looks at its file once a second, and then reports a new watchdog three times.
 constexpr Duration time_to_read_file = 5s;
+/// A device that runs is heard within this.
+constexpr Duration time_to_hear = 2s;
 
 /// In the state folder while a gateway is being removed, for a later run that has to judge whether it may go.
 struct SoundFlows {
@@ -309,6 +311,7 @@ void Change::compare_watchdogs() {
     const std::vector<FlowEntry> ungranted = live::read_ungranted(state_).flows;
     const std::map<FlowId, PayloadFormat> old_formats = formats_of(running_);
     const std::map<FlowId, PayloadFormat> formats = formats_of(wanted_);
+    const net::MachineTime heard_by = net::machine_now() + time_to_hear;
     for (std::size_t row = 0; row < wanted_.flows.size(); ++row) {
         const auto& [name, loop, valve] = wanted_.flows[row];
         if (valve.direction != Direction::down || !old_formats.contains(valve.id)) continue;
@@ -316,10 +319,12 @@ void Change::compare_watchdogs() {
         const Duration old_gap = old.flow().period + old.flow().deadline;
         if (formats.at(valve.id).watchdog() < old_gap && live::needs_trial(running_, before_.at(valve.id), valve))
             hastened_[row] = old.watchdog();
+        if (valve.period + valve.deadline <= old_gap) continue;
+        while (!trial_.status(valve.id).watchdog && net::machine_now() < heard_by) trial_.pause();
         // Of a valve that is not heard, only the operator knows whether it has the file that the last `apply` wrote.
         const bool may_lack_file = !options_.files_copied && std::ranges::count(ungranted, name, &FlowEntry::name) > 0;
         const Duration watchdog = trial_.status(valve.id).watchdog.value_or(may_lack_file ? old_gap : old.watchdog());
-        if (valve.period + valve.deadline > std::max(watchdog, old_gap)) slowed_.push_back(row);
+        if (valve.period + valve.deadline > watchdog) slowed_.push_back(row);
     }
 }
 

@@ -57,6 +57,8 @@ public:
 
     [[nodiscard]] virtual FlowStatus status() const;
     [[nodiscard]] const FlowSpec& spec() const { return spec_; }
+    /// As the lists have it, even while a change waits.
+    [[nodiscard]] const FlowSpec& listed() const { return wanted_ ? *wanted_ : spec_; }
     [[nodiscard]] bool is_open() const { return open_; }
     [[nodiscard]] Instant opened() const { return opened_; }
     /// Whether only its trial stands between the flow and admission. It can't pass unless its messages are carried.

@@ -291,7 +291,8 @@ FlowStatus ValveFlow::status() const {
                 : fmt::format("{} refused commands that did not fit its file: it returns once later ones are on time",
                               device);
     }
-    status.watchdog = watchdog_.reported();
+    // One that is off may have been given another file since.
+    if (around().now < lease().end()) status.watchdog = watchdog_.reported();
     status.in_charge = charge_.held();
     Lookout lookout(around().now);
     status.vacant = around().last_receipt == never && may_take(lookout);
@@ -321,7 +322,8 @@ std::optional<std::string> ValveFlow::rivals_obstacle(const FlowSpec& wanted) co
 }
 
 void ValveFlow::settle(Lookout& lookout) {
-    trips_ = watchdog_.is_too_short(lookout, spec());
+    // Gateways let no command live longer than the deadline in the lists.
+    trips_ = watchdog_.is_too_short(lookout, listed());
     hand_over_again(lookout);
     for (auto waiting = awaiting_bid_.begin(); waiting != awaiting_bid_.end();) {
         if (!lookout.passed(receipt_due(*waiting))) {

@@ -176,6 +176,9 @@ void Valve::hand_over(Instant now, const Command& command) {
         context_.drops.on_drop(flow_.id, DropReason::late_at_handover);
         return;
     }
+    // Controllers that have just started may not know yet that the watchdog is too short for their commands.
+    const bool tripped = watchdog_at_ == never && command.serial == next_serial_;
+    if (std::exchange(tripped_, tripped) && tripped) reporter_.report_from(now);
     taken_.add(now, 1);
     if (!takes_over && !new_turn) skipped_.add(now, static_cast<double>(command.serial - next_serial_));
     const bool new_block = command.serial / serial_block != (std::max(fence_, next_serial_) - 1) / serial_block;

@@ -82,6 +82,7 @@ private:
     Instant fail_safe_at_ = never;     ///< Set from the watchdog's firing until the application has taken the value.
     Verdict verdict_ = Verdict::fits;  ///< Or `commands_unreadable`.
     bool closed_ = false;
+    bool tripped_ = false;  ///< Between the last two commands, though none was lost.
 };
 
 }  // namespace punctual::mesh

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <ranges>
 
 #include "punctual/mesh/frame/bits.hpp"
 #include "punctual/mesh/frame/short_time.hpp"
@@ -44,8 +43,10 @@ Duration watchdog_of(std::uint64_t code) {
 }
 
 std::uint64_t watchdog_code(Duration watchdog) {
-    const auto codes = std::views::iota(std::uint64_t{0}, largest_watchdog_code);
-    return std::ranges::lower_bound(codes, watchdog, {}, watchdog_of) - codes.begin();
+    const auto ms = static_cast<std::uint64_t>(std::max(watchdog, 0us) / 1ms);
+    const std::uint64_t shift = std::max<std::uint64_t>(std::bit_width(ms >> watchdog_mantissa_bits), 1) - 1;
+    const std::uint64_t below = std::min((shift << watchdog_mantissa_bits) + (ms >> shift), largest_watchdog_code - 1);
+    return watchdog_of(below) < watchdog ? below + 1 : below;
 }
 
 /// A byte of width, and then only the bytes that are needed.
