@@ -118,18 +118,6 @@ TEST_F(RivalTerms, AValveObeysOnlyTheFirstOfARoundThatReachesIt) {
     EXPECT_TRUE(obeys(of_term(2, 0), false));
 }
 
-TEST_F(RivalTerms, ANewTurnFencesATakeoverThatDidNotKnowOfItAndCostsNoWrite) {
-    const auto turn = [](Serial number) { return number << turn_shift; };
-    open(valve_flow);
-    restart();
-    ASSERT_TRUE(obeys(of_term(1, turn(1)), false));
-    const int writes = device_flash.writes;
-    EXPECT_TRUE(obeys(of_term(1, turn(2)), false));
-    EXPECT_EQ(device_flash.writes, writes);
-    EXPECT_FALSE(obeys(of_term(2, turn(2)), false));
-    EXPECT_TRUE(obeys(of_term(3, turn(3)), false));
-}
-
 // A controller of 0.3.0 takes a valve again only once that has shown a serial above its own.
 TEST_F(RivalTerms, AValveWhoseControllerIsSilentEndsTheTermThatItRefuses) {
     open(valve_flow);

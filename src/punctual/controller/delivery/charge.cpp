@@ -20,12 +20,13 @@ constexpr bool shows_a_command(Serial valves_next) { return valves_next != first
 }  // namespace
 
 bool Charge::on_claim(Instant now, Serial next_serial, bool forfeit) {
-    if (term_of(next_serial) < term_of(highest_) || has_beaten(now, next_serial)) {
+    if (term_of(next_serial) < term_of(highest_)) return false;
+    // Of two that drew the same term, the one that is behind gives way.
+    if (next_ && next_serial < *next_) return false;
+    if (has_beaten(now, next_serial)) {
         on_record(now, next_serial);
         return false;
     }
-    // Of two that drew the same term, the one that is behind gives way.
-    if (next_ && next_serial < *next_) return false;
     next_.reset();
     highest_ = std::max(highest_, next_serial);
     claimed_term_ = term_of(next_serial);
@@ -35,7 +36,7 @@ bool Charge::on_claim(Instant now, Serial next_serial, bool forfeit) {
 
 void Charge::on_record(Instant now, Serial next_serial) {
     highest_ = std::max(highest_, next_serial);
-    if (!next_ || (term_of(next_serial) <= term_of(*next_) && !is_overtaken_by(next_serial))) return;
+    if (!next_ || term_of(next_serial) <= term_of(*next_)) return;
     // Gateways and other controllers go by the highest term.
     if (has_beaten(now, next_serial)) return begin_term();
     // Its writer has taken over, and its claims may still be on their way.
@@ -59,9 +60,9 @@ void Charge::on_fence(Instant now, Serial next_serial) {
     if (!next_ || (term_of(next_serial) == term_of(*next_) && next_serial <= *next_)) return;
     // A term is over one round ahead of the valve if the ranks ran out, or if it outbid a controller of 0.3.0.
     const bool has_changed_round = before > 0 && round_of(next_serial) > round_of(before);
-    if (may_follow(next_serial, *next_) && !has_changed_round) return;
+    if (round_of(next_serial) < round_of(*next_) && !has_changed_round) return;
     // The controller that this one outbid is the earlier, and has only got to the valve first.
-    if (term_of(next_serial) == term_of(outbid_) && !is_overtaken_by(next_serial)) return begin_term();
+    if (term_of(next_serial) == outbid_term_) return begin_term();
     next_.reset();
     if (shows_a_command(next_serial)) rival_until_ = now + unheard_rival_life;
 }
@@ -74,12 +75,8 @@ void Charge::on_restart(bool may_have_successor) {
 bool Charge::has_beaten(Instant now, Serial serial) const {
     // Since then, it may have lost its flash and obeyed that term.
     if (now > shown_at_ + notice) return false;
-    return next_ && term_of(valve_) == term_of(*next_) && term_of(serial) > term_of(valve_) &&
-           round_of(serial) <= round_of(valve_) + 1 && !may_follow(valve_, serial);
-}
-
-bool Charge::is_overtaken_by(Serial serial) const {
-    return resumes(outbid_, serial) && term_of(valve_) <= term_of(outbid_);
+    return next_ && term_of(valve_) == term_of(*next_) && round_of(serial) == round_of(valve_) &&
+           term_of(serial) != term_of(valve_);
 }
 
 bool Charge::vacant(Lookout& lookout, Instant listening_since, const Others& others, Duration long_wire) const {
@@ -93,22 +90,18 @@ bool Charge::vacant(Lookout& lookout, Instant listening_since, const Others& oth
 
 void Charge::take(bool has_majority) {
     const bool is_open = round_of(valve_) < round_of(highest_) || term_of(valve_) == term_of(highest_);
-    const Serial turn = turn_of(highest_) + 1;
-    if (std::exchange(released_at_, std::nullopt) != highest_ || !is_open || !has_majority || turn == turns)
-        return begin_term();
-    next_ = first_ = highest_ = first_serial_of(term_of(highest_), turn);
+    if (std::exchange(released_at_, std::nullopt) != highest_ || !is_open || !has_majority) return begin_term();
+    next_ = first_ = highest_;
 }
 
 void Charge::begin_term() {
     constexpr Serial ranks = Serial{1} << rank_bits;
-    outbid_ = highest_;
-    // A later turn of the valve's own term may get there first.
-    const Serial turn = (turn_of(resumes(valve_, outbid_) ? outbid_ : valve_) + 1) % turns;
-    const Serial lowest = std::max(term_of(outbid_) + 1, (round_of(valve_) + 1) * ranks);
+    outbid_term_ = term_of(highest_);
+    const Serial lowest = std::max(outbid_term_ + 1, (round_of(valve_) + 1) * ranks);
     // A random step keeps apart two controllers that take over on the two sides of a partition. It leaves room for
     // about 24 takeovers in a row that never reach the valve.
     const Serial step = instance_ % (lowest % ranks == 0 ? ranks / 2 : ranks / 16);
-    next_ = first_ = highest_ = first_serial_of(lowest + step, turn);
+    next_ = first_ = highest_ = first_serial_of(lowest + step);
     claimed_term_ = term_of(highest_);
 }
 
@@ -117,9 +110,7 @@ void Charge::release() {
 }
 
 std::int64_t Charge::sent_since(Serial serial) const {
-    if (term_of(serial) != term_of(highest_) || serial >= highest_) return 0;
-    const Serial turns_first = first_serial_of(term_of(highest_), turn_of(highest_));
-    return static_cast<std::int64_t>(highest_ - std::max(serial, turns_first));
+    return term_of(serial) == term_of(highest_) && serial < highest_ ? static_cast<std::int64_t>(highest_ - serial) : 0;
 }
 
 Serial Charge::use_serial() {

@@ -33,9 +33,9 @@ public:
     /// Whether no other controller has been heard of for long enough, while this one was listening.
     /// One that has only begun to listen lets the others go first, for longer on a `long_wire`.
     bool vacant(Lookout& lookout, Instant listening_since, const Others& others, Duration long_wire = 0us) const;
-    /// Starts a term, or only a turn if this controller was the last in charge and let go by itself. There are only a
-    /// million rounds, which an application that opens the valve for each command would use up in weeks. Without a
-    /// majority it starts a term all the same, since another controller may be starting turns unheard.
+    /// Starts a term, unless this controller was the last in charge and let go by itself. There are only a million
+    /// rounds, which an application that opens the valve for each command would use up in weeks. Without a majority it
+    /// starts one all the same, since another controller may have taken the valve unheard.
     void take(bool has_majority = true);
     void release();
 
@@ -49,11 +49,8 @@ public:
     [[nodiscard]] std::int64_t sent_since(Serial serial) const;
 
 private:
-    /// Whether this is a term that the valve will never obey, since it has obeyed this controller in that round or
-    /// turn.
+    /// Whether this is a term that the valve will never obey, since it has obeyed this controller in the same round.
     [[nodiscard]] bool has_beaten(Instant now, Serial serial) const;
-    /// Whether the controller that this one outbid has taken the valve again, before this one was known to move it.
-    [[nodiscard]] bool is_overtaken_by(Serial serial) const;
     void begin_term();
 
     std::uint64_t instance_;
@@ -65,7 +62,7 @@ private:
     Instant shown_at_ = long_ago;  ///< When the valve last showed the term of `valve_`.
     bool has_heard_valve_ = false;
     Serial claimed_term_ = 0;
-    Serial outbid_ = 0;  ///< The highest that was known as this controller began its own.
+    Serial outbid_term_ = 0;  ///< The highest that was known as this controller began its own.
     Instant rival_until_ = long_ago;
 };
 

@@ -156,12 +156,8 @@ void Valve::refuse_term(Instant now, const Message& command) {
 
 void Valve::hand_over(Instant now, const Command& command) {
     if (!is_in_order(command)) return refuse_term(now, command);
-    // A turn may begin with every command, which would wear the flash out. After a restart, a controller that it has
-    // fenced goes on only if it hears every gateway, and then it has the turn's checkpoint.
-    const bool new_turn = resumes(next_serial_, command.serial);
     // Power may fail as soon as a new controller is obeyed, and the old one must stay fenced.
-    const bool takes_over =
-        fence_ == 0 || (!new_turn && command.serial >= std::max(fence_, next_serial_) + serial_block);
+    const bool takes_over = fence_ == 0 || command.serial >= std::max(fence_, next_serial_) + serial_block;
     if (takes_over && now <= command.expires) {
         if (!write_fence(command.serial + 1)) return context_.drops.on_drop(flow_.id, DropReason::fenced);
         now = clock_.since(now);
@@ -180,7 +176,7 @@ void Valve::hand_over(Instant now, const Command& command) {
     const bool tripped = watchdog_at_ == never && command.serial == next_serial_;
     if (std::exchange(tripped_, tripped) && tripped) reporter_.report_from(now);
     taken_.add(now, 1);
-    if (!takes_over && !new_turn) skipped_.add(now, static_cast<double>(command.serial - next_serial_));
+    if (!takes_over) skipped_.add(now, static_cast<double>(command.serial - next_serial_));
     const bool new_block = command.serial / serial_block != (std::max(fence_, next_serial_) - 1) / serial_block;
     next_serial_ = command.serial + 1;
     obeyed_term_ = term_of(command.serial);
@@ -196,7 +192,7 @@ void Valve::hand_over(Instant now, const Command& command) {
         context_.drops.on_drop(flow_.id, DropReason::bad_value);
     }
     if (command.whole_serial) repeat_receipts(now);
-    if (new_block && !new_turn) write_fence(next_serial_);
+    if (new_block) write_fence(next_serial_);
 }
 
 /// On a crowded and slow path a receipt waits for the next, if that should come soon. Three together take half the air.
