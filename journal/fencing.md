@@ -52,9 +52,12 @@ A controller that hears of the restart takes the valve again at once, so that a 
 - About 24 takeovers in a row that never reach the valve use up a round's ranks. The next is a round ahead, and is stopped only by hearing the valve.
 - Two takeovers that outbid the same untried term on two sides of a split draw the same rank once in 4,096 times, and otherwise once in 32,768.
 - A valve can't obey a rival, restart and rejoin within 2 s.
-- A controller of 0.3.0 starts a round with each restart, so it can still outbid a later one. Nor does a new turn fence it.
+- To close a valve and open it again with a majority continues a term, and is no later takeover. A new round each time would use them up in weeks.
+- A controller of 0.3.0 starts a round with each restart, so it can still outbid a later one.
 
 ## Turns
+
+**Built, and undone.** The commit is "Fence unheard takeovers when a valve is opened again". A tester, a model, showed [two bugs in its jump of the serial](bugs/reopening-refills-old-standbys-budget.md), one of them in plain use.
 
 **The problem.** To close a valve and open it again continued the old term. So a takeover that had been made unheard, and had not moved the valve, still won afterwards.
 
@@ -66,7 +69,7 @@ So a reopening fences each takeover that did not know of it. Turn 0 follows the 
 | A round for each reopening | A Modbus master that writes every 3 s would use them up in 36 days, and the valve would then obey nobody |
 | The same, only while a gateway is unheard | The same, with one dead gateway. It also misses a rival that is paused |
 | More bits for rounds | A boot counter has room for a term of 36 bits, and controllers of 0.3.0 count through all the others |
-| **Turns** (kept) | A billion reopenings, and no bit more on the air |
+| **Turns** | A billion reopenings, and no bit more on the air |
 
 A turn is not written to flash, which a write for each command would wear out. After a restart, a fenced controller that is cut off must take the valve again anyway. One that is not has the turn's checkpoint, and gives way to that.
 Two controllers that both began turns unheard could pass each other, so one without a majority still takes a round.

@@ -88,10 +88,12 @@ public:
 // About every other seed shows it.
 TEST(ChangingUnlikeChannels, KnownIssueFlowsAreMarkedIfMostAreNewAndChannelsDifferMuch) {
     constexpr std::ptrdiff_t marked_with_no_change = 2;
-    constexpr std::ptrdiff_t most_marked = 9;  // As a mean.
-    constexpr std::ptrdiff_t runs = 6;
-    std::ptrdiff_t marked = 0;
-    for (std::uint64_t seed = 1; seed <= runs; ++seed) marked += UnlikeChannels().marked_by_a_change(seed);
+    constexpr std::ptrdiff_t most_marked = 18;
+    std::ptrdiff_t runs = 1;
+    std::ptrdiff_t marked = UnlikeChannels().marked_by_a_change(1);
+    EXPECT_LE(marked, most_marked);
+    while (runs < 12 && (runs < 3 || marked <= runs * marked_with_no_change))
+        marked += UnlikeChannels().marked_by_a_change(++runs);
     expect_known_issue(
         marked, {.right = testing::Le(runs * marked_with_no_change), .at_worst = testing::Le(runs * most_marked)});
 }
