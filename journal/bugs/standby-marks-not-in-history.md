@@ -7,3 +7,6 @@
 **Fix:** a keeper's claims name the flows that it has open, and a standby writes and shows all others. It keeps rows from half a second before the keeper was last heard.
 **Cost:** a few bytes in each claim for each run of open flows. That list can be a second old, in which both may write a change.
 **Tests:** `HistoryTest.AStandby*`.
+
+That fix made two standbys that differ restate a flow in turn without end. A standby now restates only after a keeper.
+**Still open:** a Modbus server that takes writes is a keeper of every sensor, so a standby beside it writes nothing. **Tests:** `DifferingStandby.*`.

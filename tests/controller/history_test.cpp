@@ -2,6 +2,7 @@
 
 #include "controller/bench.hpp"
 #include "punctual/controller/history/note_writer.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::controller_test {
 namespace {
@@ -269,6 +270,47 @@ TEST_F(HistoryTest, AStandbyWritesTheMarksOfItsDeadPrimaryBesideAControllerOfOth
     ASSERT_FALSE(changes.rows.empty());
     EXPECT_EQ(std::ranges::count(changes.rows, number(FlowState::admitted), &HistoryRow::code), 1);
     EXPECT_EQ(changes.rows.back().code, number(FlowState::degraded));
+}
+
+/// Two controllers have the sensor, and only the standby loses its readings.
+struct DifferingStandby : HistoryTest {
+    void mark_beside(ControllerRole role) {
+        Seat& other = add({level}, {.name = "B", .role = role, .time_of_day = UtcTime{1000h}});
+        Seat& standby = add({level}, {.name = "C", .role = ControllerRole::standby, .time_of_day = UtcTime{1000h}});
+        readings(10);
+        ASSERT_EQ(standby.state(level), FlowState::admitted);
+        loser = &standby;
+        readings(10);
+        ASSERT_EQ(standby.state(level), FlowState::degraded);
+        ASSERT_EQ(other.state(level), FlowState::admitted);
+    }
+    void readings(int count) {
+        for (; count > 0; --count) {
+            if (loser != nullptr) loser->deaf_to = {LinkId{0}, LinkId{1}, LinkId{2}};
+            sample(level);
+            run_for(20ms);
+            if (loser != nullptr) loser->deaf_to.clear();
+            run_for(980ms);
+            repeat(3, 1s, [&](int) { prove(level); });
+        }
+    }
+    std::ptrdiff_t marks() {
+        const History changes = ask({.flow = level, .kind = RowKind::status});
+        return std::ranges::count(changes.rows, number(FlowState::degraded), &HistoryRow::code);
+    }
+
+    Seat* loser = nullptr;
+};
+
+TEST_F(DifferingStandby, AndAnotherDoNotAnswerEachOther) {
+    ASSERT_NO_FATAL_FAILURE(mark_beside(ControllerRole::standby));
+    readings(10);
+    EXPECT_EQ(marks(), 1);
+}
+
+TEST_F(DifferingStandby, KnownIssueWritesNoMarkBesideAnUnrelatedKeeperOfTheFlow) {
+    ASSERT_NO_FATAL_FAILURE(mark_beside(ControllerRole::primary));
+    expect_known_issue(marks() > 0, {.right = true, .at_worst = false});
 }
 
 TEST(Notes, OfTwoPrimariesThatSeeOneChangeHaveSerialsOfTheirOwn) {

@@ -505,7 +505,7 @@ void Controller::Logic::restate_statuses(const std::vector<wire::Claim>& valves)
         const control::Flow* found = flows.find(id);
         return found != nullptr && found->is_open() && speaks_for(id) ? std::optional(found->status()) : std::nullopt;
     };
-    last_words_.review(around.now, around.notes, valves, status_of,
+    last_words_.review(around.now, around.keeper, around.notes, valves, status_of,
                        [this](FlowId id, Serial after) { flow(id).restate(after); });
 }
 

@@ -20,7 +20,7 @@ void LastWords::on_claims(Instant now, const wire::Claims& claims) {
         Word& word = words_[row.flow];
         if (row.serial <= word.row.serial) continue;
         const bool in_charge = std::ranges::count(claims.claims, row.flow, &wire::Claim::flow) > 0;
-        word = {row, claims.instance, now, in_charge};
+        word = {row, claims.instance, now, in_charge, claims.keeper};
     }
 }
 
@@ -36,7 +36,7 @@ bool LastWords::has_keeper(FlowId flow) const {
     });
 }
 
-void LastWords::review(Instant now, const NoteWriter& notes, const std::vector<wire::Claim>& valves,
+void LastWords::review(Instant now, bool is_keeper, const NoteWriter& notes, const std::vector<wire::Claim>& valves,
                        const std::function<std::optional<FlowStatus>(FlowId)>& status_of,
                        const std::function<void(FlowId, Serial after)>& restate) {
     if (words_.empty()) return;
@@ -45,6 +45,8 @@ void LastWords::review(Instant now, const NoteWriter& notes, const std::vector<w
     std::erase_if(words_, [&](const auto& each) {
         const auto& [flow, word] = each;
         if (notes.last_status(flow) > word.row.serial) return true;
+        // Two standbys that differ would answer each other for ever.
+        if (!is_keeper && !word.by_keeper) return false;
         if (now < word.heard + settling_time) return false;
         // Two that both have the flow may differ, and each is right about its own promise.
         const bool left = word.row.state == number(FlowState::closed) || !keepers_.contains(word.writer);

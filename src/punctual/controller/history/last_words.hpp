@@ -20,7 +20,7 @@ public:
     /// Whether another controller writes this flow's history.
     [[nodiscard]] bool has_keeper(FlowId flow) const;
     /// `status_of` gives nothing for a flow that this controller does not have open, or leaves to another.
-    void review(Instant now, const NoteWriter& notes, const std::vector<wire::Claim>& valves,
+    void review(Instant now, bool is_keeper, const NoteWriter& notes, const std::vector<wire::Claim>& valves,
                 const std::function<std::optional<FlowStatus>(FlowId)>& status_of,
                 const std::function<void(FlowId, Serial after)>& restate);
 
@@ -30,6 +30,7 @@ private:
         std::uint64_t writer = 0;
         Instant heard;
         bool in_charge = false;  ///< Its writer had the valve.
+        bool by_keeper = false;
     };
 
     struct Keeper {
