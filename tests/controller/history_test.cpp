@@ -294,9 +294,9 @@ struct DifferingStandby : HistoryTest {
             repeat(3, 1s, [&](int) { prove(level); });
         }
     }
-    std::ptrdiff_t marks() {
+    std::ptrdiff_t rows(FlowState state) {
         const History changes = ask({.flow = level, .kind = RowKind::status});
-        return std::ranges::count(changes.rows, number(FlowState::degraded), &HistoryRow::code);
+        return std::ranges::count(changes.rows, number(state), &HistoryRow::code);
     }
 
     Seat* loser = nullptr;
@@ -304,13 +304,15 @@ struct DifferingStandby : HistoryTest {
 
 TEST_F(DifferingStandby, AndAnotherDoNotAnswerEachOther) {
     ASSERT_NO_FATAL_FAILURE(mark_beside(ControllerRole::standby));
+    const std::ptrdiff_t admissions = rows(FlowState::admitted);
     readings(10);
-    EXPECT_EQ(marks(), 1);
+    EXPECT_GT(rows(FlowState::degraded), 0);
+    EXPECT_EQ(rows(FlowState::admitted), admissions);
 }
 
 TEST_F(DifferingStandby, KnownIssueWritesNoMarkBesideAnUnrelatedKeeperOfTheFlow) {
     ASSERT_NO_FATAL_FAILURE(mark_beside(ControllerRole::primary));
-    expect_known_issue(marks() > 0, {.right = true, .at_worst = false});
+    expect_known_issue(rows(FlowState::degraded) > 0, {.right = true, .at_worst = false});
 }
 
 TEST(Notes, OfTwoPrimariesThatSeeOneChangeHaveSerialsOfTheirOwn) {
