@@ -23,21 +23,6 @@ A model traced those ten, four seeds that were known, and six that failed later.
 
 A seed stands for its failure only at the commit where it was traced.
 
-## A second count
-
-At 6e4052f7, 12 of the 300 seeds from 3,300,001 fail. A model traced eleven.
-
-| cause | seeds | state |
-|---|---|---|
-| [A voided plan is never made again](bugs/voided-plan-is-never-made-again.md) | 3300006, 3300251, 3300287 | fixed |
-| [A plan starts while it waits behind patches](bugs/plan-starts-while-it-waits-behind-patches.md) | 3300141 | fixed |
-| [Plans avoid noise that has ended](bugs/plans-avoid-noise-that-has-ended.md) | 3300180 | the plan comes back, and the flow still reads `weak_link` |
-| A busy gateway took 55 s to deliver a plan to 24 devices | 3300073 | a small region's plan goes at twice the pace, and at ten times the pace when its gateways are full |
-| Plans keep replacing each other in an overloaded plant | 3300053, 3300114, 3300296 | open |
-| A very slow flow shares its device with a heavy one | 3300007 | open |
-
-Seed 23 then showed that a small region's corrections of its survey could wait minutes for a plan, after a run of other plans. They now wait 48 s at most.
-
 ## Tried, and not kept
 
 - **An urgent whole plan when a quarter of a small region's flows are marked.** In two bad seeds of the crash of a loaded relay, the share on time went from 0.31 and 0.55 to 0.16 and 0.50. The pace is not what limits delivery there: all parts share links of two windows.
@@ -47,4 +32,4 @@ Seed 23 then showed that a small region's corrections of its survey could wait m
 
 - The planner does not know which flows its last plan held. Keeping a plan that worked, across epochs too, would remove the commonest cause. Planning by bounds [did not](mesh-after-faults.md#what-failed).
 - A flow with q = 0.999 and 120 ms seldom fits even one hop, since Chernoff's bound at the mesh's fixed theta adds 114 ms. In seed 3100255 every reading was on time.
-- After the crash of a loaded relay, some children bridge the loss and put off their report, although the bridge sheds their flows. Those that do report are patched onto a relay with one appointment. The whole plan that would end this takes 14 s to deliver: see [what was tried](bugs/relays-crash-is-never-repaired.md).
+- After the crash of a loaded relay, some children bridge the loss and put off their report, although the bridge sheds their flows. Those that do report are patched onto a relay with one appointment. The whole plan that would end this takes 14 s to deliver, and each further patch voids it.

@@ -194,16 +194,5 @@ TEST(Divide, JoinsGatewaysThatShareTheirNeighboursAndNoOthers) {
     EXPECT_EQ(divide(grid_task(70, 2, {10, 60})).result.size(), 2);
 }
 
-TEST(MendPlan, MovesADeviceFromAPoorLinkToANewRepeater) {
-    PlanningTask task = grid_task(3, 1, {0}, 2);
-    change_link(task, 0, 2, [](HeardLink& link) { link.signal_dbm.values.fill(-93); });
-    PlanningTask early = task;
-    std::erase(early.devices, Address{1});
-    early.flows.erase(early.flows.begin());
-    const Plan patched = mend_plan(task, sound_plan(early)).result;
-    EXPECT_THAT(check_plan(task, patched), testing::IsEmpty());
-    EXPECT_EQ(way_up(patched, 2).neighbour, Address{1});
-}
-
 }  // namespace
 }  // namespace punctual::mesh

@@ -24,7 +24,7 @@ TEST_F(PlansAfterFaults, UseARelayThatLostFramesOnlyDuringTheSurvey) {
     two_ways();
     happens(0s, 20s, event::Loss{.drop = 0.5, .devices = {relay}});
     begin(83s);
-    run_until(20s);
+    run_until(30s);
     EXPECT_GT(status(valve).hops, 2);
     run_until(80s);
     EXPECT_EQ(status(valve).hops, 2);
@@ -61,39 +61,6 @@ TEST_F(PlansAfterFaults, KeepADeviceThatJoinsWhileANewHopKeyIsOnItsWay) {
     end();
     EXPECT_TRUE(held(newcomer, 31s, 60s));
 }
-
-TEST_F(PlansAfterFaults, AreMadeAgainIfAGatewaysOutageVoidsThem) {
-    const std::size_t third = gateway(0, 0.1);
-    two_ways();
-    happens(0s, 20s, event::PowerOff{{relay}});
-    // The plan that uses the relay waits for this one's confirmation.
-    happens(20s, 1h, event::PowerOff{{repeater(-1, 0)}});
-    happens(30s, 3s, event::PowerOff{{third}});
-    begin(83s);
-    run_until(30s);
-    EXPECT_GT(status(valve).hops, 2);
-    run_until(80s);
-    EXPECT_EQ(status(valve).hops, 2);
-    end();
-}
-
-class LongNoise : public PlansAfterFaults, public testing::WithParamInterface<int> {};
-
-TEST_P(LongNoise, IsLeftOutOfThePlanSoonAfterItEnds) {
-    two_ways();
-    for (int place = 0; place < 8; ++place) repeater(-1, place / 20.0);
-    const Duration ends = GetParam() * 1s;
-    constexpr Position at_the_relay{3.6, 0};
-    happens(0s, ends, event::Interference{at_the_relay, -42, Hardware().channels, 1h});
-    begin(ends + 48s);
-    run_until(ends);
-    EXPECT_GT(status(valve).hops, 2);
-    run_until(ends + 45s);
-    EXPECT_EQ(status(valve).hops, 2);
-    end();
-}
-
-INSTANTIATE_TEST_SUITE_P(Seconds, LongNoise, testing::Values(150, 180));
 
 class LastGateway : public Story, public testing::WithParamInterface<int> {};
 

@@ -101,14 +101,20 @@ public:
 
     void survey_late(Instant now) {
         if (!state.synced || state.is_surveying(now)) return;
-        begin_late_survey(now, state.synced->hears_a_plan);
+        came_late = true;
+        late_survey_end = never;
+        prober_.begin(now);
+        noise.scan(now);
     }
 
     void start_afresh(Instant now) {
         state.lost.outlast_plan();
         state.runner.abandon(now);
         state.tables.front() = NeighbourTable(state.hardware, state.is_gateway);
-        begin_late_survey(now, true);
+        came_late = owes_probes_ = true;
+        late_survey_end = never;
+        caller_.sweep(now, fresh_sweeps);
+        noise.scan(now);
     }
 
     void search(Instant now) { search_.sweep(now); }
@@ -150,7 +156,6 @@ public:
         parcels.end_epoch();
         counted_round_.reset();
         hearing = {};
-        owes_sweeps_ = false;
         came_late = epoch && has_missed_survey(now);
         late_survey_end = never;
         if (!state.is_gateway || !epoch) return;
@@ -172,16 +177,6 @@ public:
     Instant late_survey_end = never;
 
 private:
-    /// A device measures the noise, and probes the neighbours that it knows. Those that run a plan miss many calls, so
-    /// `beside_a_plan` it then looks for more.
-    void begin_late_survey(Instant now, bool beside_a_plan) {
-        came_late = true;
-        owes_sweeps_ = beside_a_plan;
-        late_survey_end = never;
-        prober_.begin(now);
-        noise.scan(now);
-    }
-
     [[nodiscard]] bool has_missed_survey(Instant now) const {
         const Duration survey = state.synced->timetable.survey_end().time_since_epoch();
         return state.network(now).time_since_epoch() >= (state.is_gateway ? survey : survey / 2);
@@ -249,17 +244,11 @@ private:
             if (owes_probes_) caller_.sweep(now, late_gateway_sweeps);
         }
         if (!caller_.is_sweeping() && std::exchange(owes_probes_, false)) {
-            state.is_gateway ? prober_.begin(now) : prober_.resume(now);
+            prober_.begin(now);
             return now;
         }
         if (caller_.is_sweeping() || prober_.is_probing()) return never;
         if (noise.is_scanning()) return now + state.timing.cycle();
-        // A scan takes the radio away so often that most answers would have been missed.
-        if (std::exchange(owes_sweeps_, false)) {
-            owes_probes_ = true;
-            caller_.sweep(now, fresh_sweeps);
-            return now;
-        }
         late_survey_end = now;
         // Only now can it hear the calls that an announcement brings.
         if (state.is_gateway && !state.has_hop_key(now)) beacons.announce(now);
@@ -314,7 +303,6 @@ private:
     std::optional<Epoch> epoch_;
     std::optional<Timetable::Stay> counted_round_;
     Instant sweep_at_ = never;
-    bool owes_sweeps_ = false;
     bool owes_probes_ = false;  ///< Once the sweep has found its neighbours.
     Instant watch_at_ = never;  ///< For the parts that run after every event.
     Instant ran_at_;

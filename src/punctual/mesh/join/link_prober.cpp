@@ -23,17 +23,12 @@ std::size_t most_probed(const JoinState& state) { return state.is_gateway ? prob
 }  // namespace
 
 void LinkProber::begin(Instant now) {
-    for (NeighbourTable& table : state_.tables) table.forget_misses();
-    resume(now);
-    if (!state_.is_gateway) call_at_ += first_call_wait * state_.timing.cycle();
-}
-
-void LinkProber::resume(Instant now) {
     // About every other call finds its neighbour in a slot, or making a call of its own.
     calls_left_ = 2 * most_probed(state_) * samples_per_channel(state_.hardware) * state_.hardware.channels.size();
+    for (NeighbourTable& table : state_.tables) table.forget_misses();
     state_.wakeup = now;
     ends_at_ = state_.is_gateway ? now + gateway_probing_time * state_.timing.cycle() : never;
-    call_at_ = now;
+    call_at_ = now + (state_.is_gateway ? 0 : first_call_wait) * state_.timing.cycle();
 }
 
 Instant LinkProber::run(Instant now) {

@@ -11,8 +11,6 @@ public:
     LinkProber(JoinState& state, Caller& caller) : state_(state), caller_(caller) {}
 
     void begin(Instant now);
-    /// For the neighbours that have been found since.
-    void resume(Instant now);
     [[nodiscard]] bool is_probing() const { return calls_left_ > 0; }
     Instant run(Instant now);
 

@@ -13,10 +13,9 @@ constexpr int check_gap = 128;
 constexpr int troubled_check_gap = 16;  ///< While a link is broken.
 constexpr int loud_samples_for_a_scan = 3;
 /// In cycles. A node that knows of interference looks whether it has ended after as long again as it has lasted, within
-/// these limits: 17 s and 25 s. Each look may miss a source that is seldom on, but flows are to be back within a minute
-/// of its end.
+/// these limits: 17 s and about a minute. Each look may miss a source that is seldom on.
 constexpr int least_rescan_gap = 512;
-constexpr int most_rescan_gap = 768;
+constexpr int most_rescan_gap = 2048;
 /// Of a scan's samples. A busy neighbour's frames seldom take this much more of one channel than of the calmest.
 constexpr int jammed_samples = 11;
 

@@ -126,7 +126,6 @@ Changeover::Progress Changeover::progress_of(Instant now, const Change& change) 
             // The plan in force does not serve it either, and this one may be the repair of its death.
             if (way.empty() && change.kind == Change::Kind::next && view_.silences.contains(now, device)) continue;
             ++progress.devices;
-            progress.current += view_.is_current(device) ? 1 : 0;
             if (way.empty()) continue;
             ++progress.holders;
             progress.carried += std::ranges::count(region.members.gateways, way.back(), &PlannedGateway::address);
@@ -177,7 +176,7 @@ Duration Changeover::settling_time(const Change& change, const Progress& progres
 }
 
 /// Such a plan would cut off the devices that have joined since it was made, or lack routes for new flows.
-bool Changeover::is_overtaken(Instant now, const Change& change, std::size_t devices, const IsSpoilt& is_spoilt) const {
+bool Changeover::is_overtaken(Instant now, const Change& change, std::size_t devices) const {
     const Layout& layout = view_.deployment.layout();
     const auto can_run = [&](const Region& region) { return view_.can_run(region); };
     if (change.kind != Change::Kind::next || layout.regions.empty() || !std::ranges::all_of(layout.regions, can_run))
@@ -199,8 +198,7 @@ bool Changeover::is_overtaken(Instant now, const Change& change, std::size_t dev
         const auto holding = view_.holdings.find(device);
         const bool has_started_afresh =
             holding != view_.holdings.end() && holding->second.empty_at > issued_at(change.edition);
-        return next == nullptr ||
-               (!rekeys && ((is_cheap && is_spoilt(*next)) || (has_started_afresh && next->parent != part->parent)));
+        return next == nullptr || (!rekeys && (is_cheap || (has_started_afresh && next->parent != part->parent)));
     };
     const auto has_newcomers = [&](const Region& region) {
         return change.ends(region.name) && std::ranges::any_of(region.members.devices, has_joined_since);
@@ -251,7 +249,7 @@ std::optional<Layout> Changeover::start_with_standby(Instant now) const {
     return std::ranges::all_of(next.regions, can_run) ? std::optional(next) : std::nullopt;
 }
 
-std::optional<Layout> Changeover::review(Instant now, bool is_planning, const IsSpoilt& is_spoilt) {
+std::optional<Layout> Changeover::review(Instant now, bool is_planning) {
     const Layout& layout = view_.deployment.layout();
     const auto begin_next = [&] {
         Layout next = layout;
@@ -272,17 +270,13 @@ std::optional<Layout> Changeover::review(Instant now, bool is_planning, const Is
         if (!view_.wants(change)) continue;
         const Progress progress = progress_of(now, change);
         Watch& watch = watches_[change.edition] = before.try_emplace(change.edition, Watch{0, now}).first->second;
-        // Patches are delivered first, and a plan that waits behind them has not stalled.
-        const bool waits = progress.current > watch.current && change.kind == Change::Kind::next;
-        if (progress.holders > watch.holders || waits) watch.rose_at = now;
-        watch.holders = std::max(watch.holders, progress.holders);
-        watch.current = progress.current;
+        if (progress.holders > watch.holders) watch = {progress.holders, now, watch.nearly_all_at};
         const double enough = change.absent ? enough_for_a_standby : nearly_all;
         if (static_cast<double>(progress.carried) >= enough * static_cast<double>(progress.devices))
             watch.nearly_all_at = std::min(watch.nearly_all_at, now);
         // Devices that have restarted don't know which plan to go back to.
         const bool is_forgotten = change.kind == Change::Kind::comeback && watch.nearly_all_at == never;
-        const bool is_dropped = is_forgotten || is_overtaken(now, change, progress.devices, is_spoilt);
+        const bool is_dropped = is_forgotten || is_overtaken(now, change, progress.devices);
         // A notice goes by the links of the plan before, so that must be running.
         const bool is_early = std::ranges::any_of(layout.regions, [&](const Region& region) {
             return change.ends(region.name) && view_.cycle_at(now) < region.notice.start_cycle;

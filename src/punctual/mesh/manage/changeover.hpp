@@ -14,13 +14,10 @@ void plan_notice(const PlantView& view, const Change& change, std::vector<Part>&
 /// Decides when a change of plans that is wanted has reached enough of its devices, and gives it a start.
 class Changeover {
 public:
-    /// As `LinkFaults::spoils`.
-    using IsSpoilt = std::function<bool(const Part& part)>;
-
     explicit Changeover(const PlantView& view) : view_(view) {}
 
     /// The next layout, if a change is due. `is_planning` if more plans are being made.
-    std::optional<Layout> review(Instant now, bool is_planning, const IsSpoilt& is_spoilt);
+    std::optional<Layout> review(Instant now, bool is_planning);
 
 private:
     struct Progress {
@@ -28,19 +25,16 @@ private:
         std::size_t holders = 0;
         std::size_t carried = 0;  ///< Those that hold their parts, as do all the relays above them.
         std::size_t depth = 0;
-        std::size_t current = 0;  ///< Those that hold their parts of the plan in force.
     };
     struct Watch {
         std::size_t holders = 0;
         Instant rose_at;
         Instant nearly_all_at = never;
-        std::size_t current = 0;
     };
 
     [[nodiscard]] Progress progress_of(Instant now, const Change& change) const;
     [[nodiscard]] bool is_due(Instant now, const Change& change, const Progress& progress, const Watch& watch) const;
-    [[nodiscard]] bool is_overtaken(Instant now, const Change& change, std::size_t devices,
-                                    const IsSpoilt& is_spoilt) const;
+    [[nodiscard]] bool is_overtaken(Instant now, const Change& change, std::size_t devices) const;
     [[nodiscard]] Duration settling_time(const Change& change, const Progress& progress) const;
     /// If a gateway has died while the first plan waited, puts that in force and its standby plan with it.
     [[nodiscard]] std::optional<Layout> start_with_standby(Instant now) const;

@@ -27,13 +27,11 @@ constexpr double preempting_branch_share = 0.02;
 constexpr double pace_when_full = 0.25;
 constexpr double light_traffic = 0.1;
 constexpr double full_traffic = 0.3;
-/// A large whole plan's fall further, and standby plans then wait. At full pace they cost a calm Marrowind with two
-/// radios a tenth of its commands.
+/// A whole plan's fall further, and standby plans then wait. At full pace they cost a calm Marrowind with two radios a
+/// tenth of its commands.
 constexpr double whole_plan_pace_when_full = 0.05;
 /// While devices are without a plan that works, speed gains more than it costs.
 constexpr double hurried_pace = 5;
-/// A small region's whole plan mostly undoes a fault's harm, and must leave its flows time to return within a minute.
-constexpr double brief_pace = 2;
 /// Of a bypass's best channel. Parcels contend on any channel, and over a weaker link they only hold up the others.
 constexpr double bypass_margin_db = 9;
 /// In a larger plant, a cell's parts would spoil too many slots if they all contended.
@@ -318,16 +316,10 @@ bool Courier::awaits_relay(Instant now, const std::set<Delivery>& queue, Address
     });
 }
 
-double Courier::pace_for(Instant now, Need need) const {
-    const std::optional<std::size_t> region = view_.deployment.region_of(view_.self);
-    const bool is_brief = need != standing_by && region && view_.is_small(view_.deployment.layout().regions[*region]);
-    const double usual = need <= urgent ? hurried_pace : is_brief ? brief_pace : 1;
-    return usual * std::pow(need == in_force || is_brief ? pace_when_full : whole_plan_pace_when_full, fullness(now));
-}
-
 void Courier::serve(Instant now, Branch& branch, Need need) {
     const bool is_beside_a_plan = !view_.deployment.layout().regions.empty();
-    const double pace = pace_for(now, need);
+    const double pace = (need <= urgent ? hurried_pace : 1) *
+                        std::pow(need == in_force ? pace_when_full : whole_plan_pace_when_full, fullness(now));
     if (need == standing_by && fullness(now) == 1) {
         if (branch.need == standing_by) branch.pieces.clear();
         branch.stands_back_until = now + retry_gap * timing_.cycle();

@@ -61,8 +61,6 @@ private:
     bool is_delivered(const Part& part, Need need);
     void list_deliveries(Instant now);
     [[nodiscard]] bool awaits_relay(Instant now, const std::set<Delivery>& queue, Address device) const;
-    /// What the shares of the radios' time are multiplied by.
-    [[nodiscard]] double pace_for(Instant now, Need need) const;
     void serve(Instant now, Branch& branch, Need need);
     void load(Instant now, Branch& branch, const Part& part, Need need, int tries);
     [[nodiscard]] std::optional<NodePlan> plan_of(Address node) const;

@@ -109,8 +109,7 @@ void Dispatcher::review(Instant now, Instant reports_end) {
     // With outdated lists or keys it would leave out new devices, and give the hop key to revoked ones.
     if (view_.lists.version < layout.lists_version || view_.host.keys().hop_renewals() < layout.hop_key.renewals)
         return;
-    const auto is_spoilt = [&](const Part& part) { return repairs_.spoils(now, part); };
-    if (std::optional<Layout> next = changeover_.review(now, !rounds_.empty(), is_spoilt)) {
+    if (std::optional<Layout> next = changeover_.review(now, !rounds_.empty())) {
         lists_changed_ = true;
         awaits_urgent_plan_ &= next->starts == layout.starts;
         std::erase_if(rounds_, [](const auto& round) { return !round.second.absent; });

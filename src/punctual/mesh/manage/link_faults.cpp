@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "punctual/mesh/manage/plan_codec.hpp"
-
 namespace punctual::mesh {
 namespace {
 
@@ -117,18 +115,6 @@ std::vector<std::pair<Address, Instant>> LinkFaults::changes(
     return changes;
 }
 
-bool LinkFaults::spoils(Instant now, const Part& part) const {
-    const auto is_newly_lost = [&](Address neighbour) {
-        const auto fault = faults_.find({part.node, neighbour});
-        return fault != faults_.end() && now < fault->second.until &&
-               view_.time.mapping.to_network(fault->second.since) > issued_at(part.version);
-    };
-    const std::optional<NodePlan> plan = decode_plan(part.assignment.plan, part.node, most_radios, view_.hardware);
-    return (part.parent && is_newly_lost(*part.parent)) ||
-           (plan &&
-            std::ranges::any_of(plan->routes, [&](const auto& route) { return is_newly_lost(route.way.next); }));
-}
-
 std::size_t LinkFaults::newly_lost(Instant now, std::size_t region, Duration within) const {
     std::set<Address> nodes;
     for (const auto& [ends, fault] : faults_) {
@@ -160,10 +146,9 @@ void LinkFaults::discount(Instant now, std::vector<RadioReport>& survey,
         if (now >= fault.until) continue;
         lost.insert(std::minmax(ends.first, ends.second));
         const auto heard = heard_at_.find(ends.second);
-        const Instant heard_at = heard != heard_at_.end() ? heard->second : Instant::min();
-        if (!view_.is_ready(ends.second) && heard_at < fault.since) {
+        if (!view_.is_ready(ends.second) && (heard == heard_at_.end() || heard->second < fault.since)) {
             unheard.insert(ends.second);
-            if (now >= heard_at + lasting && has_ignored_its_part(now, ends.second)) dead.insert(ends.second);
+            if (now >= fault.since + lasting && has_ignored_its_part(now, ends.second)) dead.insert(ends.second);
         }
     }
     for (RadioReport& report : survey) {

@@ -29,8 +29,6 @@ public:
     /// The faults that have lasted, or have ended, since the last whole plan: who reported each, and since when.
     [[nodiscard]] std::vector<std::pair<Address, Instant>> changes(
         Instant now, const std::function<bool(Address)>& plans_are_cheap) const;
-    /// Whether the part's node has lost its parent in it, or a route's next hop, since the part was made.
-    [[nodiscard]] bool spoils(Instant now, const Part& part) const;
     /// How many nodes of a region their neighbours have lost lately. A death or an obstacle concerns only a few.
     [[nodiscard]] std::size_t newly_lost(Instant now, std::size_t region, Duration within) const;
     /// Whether a link that this node has lost is no passing fade: it has lasted, or others have lost that neighbour
@@ -47,6 +45,7 @@ private:
         Allowance allowance = Allowance::none;
     };
 
+    void shun(const std::set<Address>& dead, std::vector<RadioReport>& survey) const;
     [[nodiscard]] bool awaits_part(Instant now, Address node) const;
     [[nodiscard]] bool has_ignored_its_part(Instant now, Address node) const;
     [[nodiscard]] bool is_changing_plans(Instant now, Address node) const;

@@ -93,15 +93,6 @@ bool PlantView::is_ready(Address gateway) const {
     return std::ranges::binary_search(ready, gateway, {}, &PlannedGateway::address);
 }
 
-bool PlantView::is_small(const Region& region) const {
-    constexpr std::size_t most_for_a_gateway = 40;
-    // With more, a plan's parts collide with the flows, and cost them their promises.
-    constexpr std::size_t most_for_a_channel = 12;
-    const Members& members = region.members;
-    return members.devices.size() <=
-           std::min(most_for_a_gateway * members.gateways.size(), most_for_a_channel * hardware.channels.size());
-}
-
 bool PlantView::can_run(const Region& region) const {
     return std::ranges::all_of(region.members.gateways,
                                [&](const PlannedGateway& gateway) { return std::ranges::count(ready, gateway) > 0; });

@@ -84,8 +84,6 @@ struct PlantView {
     /// Whether it is in the plan in force, and lacks patches at most.
     [[nodiscard]] bool has_a_plan(Address device) const;
     [[nodiscard]] bool is_ready(Address gateway) const;
-    /// So small a region gets a new plan within seconds, and so follows every change.
-    [[nodiscard]] bool is_small(const Region& region) const;
     /// Whether all its gateways are ready.
     [[nodiscard]] bool can_run(const Region& region) const;
     /// Whether it should start once it has been delivered.

@@ -11,7 +11,11 @@ constexpr Duration survey_patience = 10s;
 constexpr Duration company_patience = 2500ms;
 /// While devices restart, links break that need no patch. Those that do are reported again.
 constexpr Duration restarts_end_after = 2s;
-/// In a large region, parts take air from the flows for tens of seconds. A whole plan needs a change for each so many
+/// Devices for each gateway. So small a region gets a new plan in a second or two, and so follows every change.
+constexpr std::size_t small_region = 40;
+/// Devices for each channel. With more, a plan's parts collide with the flows, and cost them their promises.
+constexpr std::size_t small_crowd = 12;
+/// In a larger one, parts take air from the flows for tens of seconds. A whole plan needs a change for each so many
 /// devices.
 constexpr std::size_t devices_for_a_change = 4;
 /// With more nodes newly lost than this, or more parts still on their way, links are breaking for lack of air. Repairs
@@ -75,12 +79,8 @@ void Repairs::on_report(Instant now, Address node, const DeviceReport& report) {
         on_newcomer(now, node, report);
     if (has_part) newcomers_.erase(node);
     if (has_part && report.purpose == ask && !report.held && view_.is_current(node)) restart_at_ = now;
-    if (report.purpose == news && report.noise && view_.survey.differs(node, *report.noise, view_.hardware)) {
-        const bool has_fallen = view_.survey.frees_channels(node, *report.noise, view_.hardware);
-        // Noise that has come and gone since the last whole plan has not shaped that.
-        if (noise_changed_at_.try_emplace(node, now).second && has_fallen) corrected_at_.try_emplace(node, now);
-        if (has_fallen) strays_.on_less_noise(node);
-    }
+    if (report.purpose == news && report.noise && view_.survey.differs(node, *report.noise, view_.hardware))
+        noise_changed_at_.try_emplace(node, now);
     if (report.purpose == confirm) confirmed_at_ = now;
     if (!faults_.on_report(now, node, report)) return;
     cut_off_.insert(node);
@@ -149,7 +149,11 @@ void Repairs::place_newcomers(Instant now, std::vector<Need>& needs) {
     }
 }
 
-bool Repairs::is_small(std::size_t region) const { return view_.is_small(view_.deployment.layout().regions[region]); }
+bool Repairs::is_small(std::size_t region) const {
+    const Members& members = view_.deployment.layout().regions[region].members;
+    return members.devices.size() <=
+           std::min(small_region * members.gateways.size(), small_crowd * view_.hardware.channels.size());
+}
 
 bool Repairs::is_crowded(Instant now, std::size_t region) const {
     const auto lacks_its_part = [&](Address device) { return !view_.is_current(device); };
@@ -167,11 +171,6 @@ bool Repairs::is_jammed(std::size_t region) const {
         return is_here(entry) && (view_.is_ready(entry.first) ? std::ranges::any_of(lost_a_link_at_, is_here)
                                                               : lost_a_link_at_.contains(entry.first));
     });
-}
-
-bool Repairs::is_corrected(std::size_t region) const {
-    return std::ranges::any_of(corrected_at_,
-                               [&](const auto& entry) { return view_.deployment.region_of(entry.first) == region; });
 }
 
 bool Repairs::needs_patch(Instant now, std::size_t region) const {
@@ -229,8 +228,7 @@ std::vector<Repairs::Need> Repairs::take_needs(Instant now, bool may_plan_wholly
         const auto is_here = [&](Address node) { return view_.deployment.region_of(node) == place; };
         if (may_plan_wholly && is_calm && is_outdated(now, place, changes)) {
             need.whole_plan = pace.whole_plans.take(now, random_);
-            if (is_small(place) && (is_jammed(place) || is_corrected(place)))
-                need.whole_plan |= pace.pressing_plans.take(now, random_);
+            if (is_small(place) && is_jammed(place)) need.whole_plan |= pace.plans_for_noise.take(now, random_);
         }
         need.is_urgent = need.whole_plan && is_jammed(place);
         need.patch = !need.newcomers.empty() || (needs_patch(now, place) && pace.patches.take(now, random_));

@@ -30,7 +30,6 @@ public:
     /// As `ancestors`: the way by which this report is to be answered with a request for a survey. Mostly empty.
     std::vector<Address> take_request(Instant now, Address device, const DeviceReport& report);
     [[nodiscard]] bool is_stray(Instant now, Address device) const { return strays_.contains(now, device); }
-    [[nodiscard]] bool spoils(Instant now, const Part& part) const { return faults_.spoils(now, part); }
     /// Makes the links that are lost or have vanished show in a survey.
     void discount(Instant now, std::vector<RadioReport>& survey) const;
     /// A whole plan is being made for these sorted nodes, for whatever reason.
@@ -45,9 +44,8 @@ private:
     struct Pace {
         Backoff patches{500ms, 7};
         Backoff whole_plans{8s, 6};
-        /// Of a small region. Only a whole plan leaves a jammed channel, or takes up what the survey had wrong, so
-        /// those must not wait for minutes.
-        Backoff pressing_plans{16s, 1};
+        /// Of a small region. Only a whole plan leaves a jammed channel, so that must not wait for minutes.
+        Backoff plans_for_noise{16s, 1};
     };
 
     void on_newcomer(Instant now, Address device, const DeviceReport& report);
@@ -58,7 +56,6 @@ private:
     [[nodiscard]] bool is_small(std::size_t region) const;
     [[nodiscard]] bool is_crowded(Instant now, std::size_t region) const;
     [[nodiscard]] bool is_jammed(std::size_t region) const;
-    [[nodiscard]] bool is_corrected(std::size_t region) const;
     [[nodiscard]] bool needs_patch(Instant now, std::size_t region) const;
     [[nodiscard]] bool is_outdated(Instant now, std::size_t region,
                                    std::span<const std::pair<Address, Instant>> changes) const;
@@ -71,7 +68,7 @@ private:
     std::set<Address> cut_off_;             ///< Their parts rely on lost links, and no patch has been made since.
     std::map<Address, Instant> joined_at_;  ///< By a patch, since the last whole plan.
     std::map<Address, Instant> noise_changed_at_;  ///< Since the last whole plan.
-    std::map<Address, Instant> corrected_at_;      ///< Likewise. The end of interference counts too.
+    std::map<Address, Instant> corrected_at_;      ///< Likewise.
     Instant redraw_at_ = never;
     std::map<Address, Instant> lost_a_link_at_;
     Instant restart_at_ = Instant::min();    ///< When a device that has a part last asked for it.

@@ -89,10 +89,6 @@ void Issuer::add_whole_plan(const Job& job, Change& change, PlanUpdate& update) 
     if (change.absent) thin_out(plans, view_.hardware);
     if (job.plans) set_devices(region, plans);
     if (region.planned != 0) change.replaces.push_back(region.name);
-    // Should a gateway's fate void this plan, the region is planned again, as if its flows had changed.
-    for (Region& running : update.layout.regions) {
-        if (job.work == Work::replace && region.planned != 0 && running.name == region.name) running.flows_digest = 0;
-    }
     if (region.planned == 0) region.name = {change.edition, region.members.gateways.front().address};
     region.planned = change.edition;
 

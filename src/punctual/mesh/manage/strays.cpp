@@ -95,10 +95,6 @@ bool Strays::restore(Address one, Address other) {
     return is_news;
 }
 
-void Strays::on_less_noise(Address device) {
-    if (surroundings_.contains(device) && !surroundings_.at(device).has_moved) surroundings_.erase(device);
-}
-
 bool Strays::has_vanished(Address one, Address other) const {
     const auto has_missed = [&](Address hearer, Address sender) {
         const auto around = surroundings_.find(hearer);

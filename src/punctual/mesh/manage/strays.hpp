@@ -22,8 +22,6 @@ public:
     std::vector<Ends> on_report(Instant now, Address node, const DeviceReport& report);
     /// Plans may use this link again. False if they already could.
     bool restore(Address one, Address other);
-    /// The noise may have hidden neighbours from the device's last survey, so its old links count again.
-    void on_less_noise(Address device);
 
     [[nodiscard]] bool contains(Instant now, Address device) const;
     /// Whether so few strays are probing their links that this one may too. It takes that as begun.

@@ -99,26 +99,11 @@ void SurveyPool::keep_only(std::span<const Address> nodes) {
     std::erase_if(reports_, [&](const auto& entry) { return !std::ranges::binary_search(nodes, entry.first.node); });
 }
 
-std::pair<std::size_t, std::size_t> SurveyPool::count_changes(Address node, const NoiseReport& noise,
-                                                              const Hardware& hardware) const {
+bool SurveyPool::differs(Address node, const NoiseReport& noise, const Hardware& hardware) const {
     const ByChannel<float> known = noise_of(has(node) ? reports_.at({node, 0}).noise : std::nullopt, hardware);
     const ByChannel<float> told = from_report(noise, hardware);
-    const auto count_over = [&](const ByChannel<float>& loud, const ByChannel<float>& quiet) {
-        return std::ranges::count_if(hardware.channels,
-                                     [&](Channel one) { return loud[one] - quiet[one] >= notable_noise_db; });
-    };
-    return {count_over(told, known), count_over(known, told)};
-}
-
-bool SurveyPool::differs(Address node, const NoiseReport& noise, const Hardware& hardware) const {
-    const auto [louder, quieter] = count_changes(node, noise, hardware);
-    return louder + quieter > 0;
-}
-
-bool SurveyPool::frees_channels(Address node, const NoiseReport& noise, const Hardware& hardware) const {
-    constexpr std::size_t under_one_of_wifi = 4;
-    const auto [louder, quieter] = count_changes(node, noise, hardware);
-    return quieter >= louder + std::min(under_one_of_wifi, hardware.channels.size());
+    return std::ranges::any_of(hardware.channels,
+                               [&](Channel one) { return std::abs(told[one] - known[one]) >= notable_noise_db; });
 }
 
 std::span<const LinkReport> SurveyPool::links_of(Address device) const {

@@ -58,8 +58,6 @@ public:
     }
     /// Whether this noise is notably unlike what is known for the node.
     [[nodiscard]] bool differs(Address node, const NoiseReport& noise, const Hardware& hardware) const;
-    /// Whether it shows that interference has ended. Fewer channels come and go with the mesh's own frames.
-    [[nodiscard]] bool frees_channels(Address node, const NoiseReport& noise, const Hardware& hardware) const;
     /// Those that a device has heard.
     [[nodiscard]] std::span<const LinkReport> links_of(Address device) const;
     /// The links among `nodes`, which is sorted. With `has_reported`, old links are left out for a node that has
@@ -72,9 +70,6 @@ public:
     std::set<Address> take_changed() { return std::exchange(changed_, {}); }
 
 private:
-    /// On how many channels this noise is notably louder than is known for the node, and on how many quieter.
-    [[nodiscard]] std::pair<std::size_t, std::size_t> count_changes(Address node, const NoiseReport& noise,
-                                                                    const Hardware& hardware) const;
     void merge(const RadioReport& report, const std::function<bool(const LinkReport&, bool is_known)>& takes,
                bool replaces_noise);
 

@@ -8,7 +8,6 @@ namespace punctual::mesh::scheduler {
 namespace {
 
 constexpr float most_good_failure = 0.1F;
-constexpr float most_fair_failure = 0.3F;
 /// A link that delivers less is in doubt for another reason than its signal.
 constexpr float least_trusted_delivery = 0.65F;
 
@@ -19,9 +18,7 @@ public:
         for (const RadioIndex device : draft.model.all()) {
             if (draft.is_gateway(device)) continue;
             const std::optional<RadioIndex> parent = running.parent(device);
-            const bool stays =
-                parent && !is_lost(draft.model, device, *parent) && !gains_by_a_newcomer(device, *parent);
-            (stays ? followers_[*parent] : orphans_).push_back(device);
+            (parent && !is_lost(draft.model, device, *parent) ? followers_[*parent] : orphans_).push_back(device);
             // Until it has moved, nobody may take its place in the tables.
             if (parent) draft.radios[device].table.push_back(*parent);
             if (parent && !draft.is_gateway(*parent)) draft.radios[*parent].table.push_back(device);
@@ -43,16 +40,6 @@ public:
     }
 
 private:
-    /// A repeater is often added for the sake of a poor link, and a large region's next whole plan is minutes away.
-    [[nodiscard]] bool gains_by_a_newcomer(RadioIndex device, RadioIndex parent) const {
-        const auto is_good_newcomer = [&](LinkModel::Neighbour neighbour) {
-            return !draft_.is_gateway(neighbour.radio) && !running_.parent(neighbour.radio) &&
-                   is_dependable(draft_.model, device, neighbour.radio, most_good_failure);
-        };
-        return std::ranges::any_of(draft_.model[device].neighbours, is_good_newcomer) &&
-               !is_dependable(draft_.model, device, parent, most_fair_failure);
-    }
-
     /// With those of its followers that have not gone elsewhere.
     void attach(RadioIndex device, RadioIndex parent) {
         std::vector subtree{device};
