@@ -28,6 +28,22 @@ A seed stands for its failure only at the commit where it was traced.
 - **An urgent whole plan when a quarter of a small region's flows are marked.** In two bad seeds of the crash of a loaded relay, the share on time went from 0.31 and 0.55 to 0.16 and 0.50. The pace is not what limits delivery there: all parts share links of two windows.
 - **Whole plans at most 48 s apart while any flow is marked.** It cured no seed, and the overloaded plant of seed 16 got eight plans in two calm minutes.
 
+## A second count, and fixes that were undone
+
+At 6e4052f7, 12 of the 300 seeds from 3,300,001 fail. A model traced eleven, and some other open bugs. All these causes are open.
+
+| cause | shown by |
+|---|---|
+| A whole plan that a gateway's outage voids is never made again | 3300006, 3300251, 3300287 |
+| A plan that waits behind patches counts as stalled, and starts undelivered | 3300141 |
+| Plans go round noise for minutes after its end | 3300180, which has another cause too |
+| A busy gateway takes 55 s to deliver a plan to 24 devices | 3300073 |
+| Plans keep replacing each other in an overloaded plant | 3300053, 3300114, 3300296 |
+| A newcomer calls too seldom, and a noise scan makes it miss answers | the [unused repeater](bugs/added-repeater-is-never-used.md) |
+
+The commit "Keep owed plans, and let new repeaters find weak devices" has fixes, tests and journal entries for all but the fifth, and what was tried for the crash of a loaded relay.
+It was undone because seed 6657 then leaves a flow with D = 30 ms as `path_too_slow`. An early form failed 9 of the same 300 seeds, which is no clear gain. Its scoreboard was not run.
+
 ## What is left
 
 - The planner does not know which flows its last plan held. Keeping a plan that worked, across epochs too, would remove the commonest cause. Planning by bounds [did not](mesh-after-faults.md#what-failed).
