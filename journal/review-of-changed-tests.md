@@ -153,4 +153,4 @@ The model that made these edits wrote this table, and it has had no second reade
 |---|---|
 | `test_random_renewals.py` | Every repeat waits 5 s again. Commands are tried with retired certificates, also just after a gateway that was off has started. That one may still complete their handshake until it hears a peer |
 | `AfterARehearsal.TheOriginalTakes*` | It checks revocations and numbers again. The rehearsal says that it is a drill |
-| `ChangingUnlikeChannels.KnownIssue*` | Six fixed seeds may have 54 marks, which the first three alone could have. **Looser for seed 1,** which lost its own limit of 18: a fix to fencing drew it anew, and it has 23 |
+| `ChangingUnlikeChannels.KnownIssue*` | Seed 1 lost its limit of 18 when a fix to fencing gave it 23. That fix is undone, and the test is as it was |
