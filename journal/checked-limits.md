@@ -44,3 +44,15 @@ Each bug whose argument fails stays in the README's known issues.
 | A [drill](bugs/backup-drill-taints-the-real-plant.md) or [rehearsal](bugs/older-folder-forgets-revocation.md) looks like a plant that moved and went back | The operator says which it is as the copy starts | A copy that is started without saying |
 
 The other rows of the fault model were not argued anew, and were not checked here.
+
+## Since then
+
+These designs have been built: `admitted` is never retained, restored gateways wait, a new store is enrolled, a leaver is released, and drills are declared. Devices as witnesses and the shorter lease were built and undone.
+
+Another model read the later arguments. Two hold: nothing can tell when every disk of every kind goes back, and a drill has to be declared. Three fail:
+
+| case | a design |
+|---|---|
+| A sensor whose period and D exceed 2 s is marked late | Probes |
+| A cut-off controller's power cut loses its last marks | Sync a note beforehand |
+| A new plant with half of its gateways is never ready | The operator's word |

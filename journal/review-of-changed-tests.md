@@ -154,3 +154,16 @@ The model that made these edits wrote this table, and it has had no second reade
 | `test_random_renewals.py` | Every repeat waits 5 s again. Commands are tried with retired certificates, also just after a gateway that was off has started. That one may still complete their handshake until it hears a peer |
 | `AfterARehearsal.TheOriginalTakes*` | It checks revocations and numbers again. The rehearsal says that it is a drill |
 | `ChangingUnlikeChannels.KnownIssue*` | Seed 1 lost its limit of 18 when a fix to fencing gave it 23. That fix is undone, and the test is as it was |
+
+## From 6e4052f7 to f12d90a6
+
+A model that wrote none of the changes read them, and ran nothing. The checkers and the radio are unchanged. These tests are looser, and are not restored:
+
+| test | how |
+|---|---|
+| `test_a_renewal_on_a_copy*`, `AfterARehearsal.*`, `ADrillCosts*` | They declare the drill. An undeclared rehearsal, which passed, is now a known issue |
+| `test_retired_keys`, with all gateways restored | It expects a refusal where it required readings |
+| `Handover.*`, `UnmetNewcomer.*` | No removal goes straight from `retiring`, and the newcomer's pair need not deliver |
+| `StagesAndFaults` | Delivery is excused in the new stage `released` |
+| `AStandbyKeepsTheMarks*`, `Notes.OfAControllerThatIsKilledWhileCutOff*` | Easier set-ups |
+| `TheOnlyCommand*` | It sends an opening first, which only `punctual send` does by default |
