@@ -280,6 +280,7 @@ struct DifferingStandby : HistoryTest {
         readings(10);
         ASSERT_EQ(standby.state(level), FlowState::admitted);
         loser = &standby;
+        both = {&other, &standby};
         readings(10);
         ASSERT_EQ(standby.state(level), FlowState::degraded);
         ASSERT_EQ(other.state(level), FlowState::admitted);
@@ -300,12 +301,19 @@ struct DifferingStandby : HistoryTest {
     }
 
     Seat* loser = nullptr;
+    std::vector<const Seat*> both;
 };
 
 TEST_F(DifferingStandby, AndAnotherDoNotAnswerEachOther) {
     ASSERT_NO_FATAL_FAILURE(mark_beside(ControllerRole::standby));
-    const std::ptrdiff_t admissions = rows(FlowState::admitted);
     readings(10);
+    std::ptrdiff_t admissions = 0;
+    for (const Seat* each : both) {
+        FlowState last = FlowState::pending;
+        for (const FlowStatus& told : each->statuses) {
+            if (std::exchange(last, told.state) != told.state && told.state == FlowState::admitted) ++admissions;
+        }
+    }
     EXPECT_GT(rows(FlowState::degraded), 0);
     EXPECT_EQ(rows(FlowState::admitted), admissions);
 }

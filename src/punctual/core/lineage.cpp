@@ -160,7 +160,8 @@ void inherit_last_rows(Directory& next, const Directory& before) {
         if (loops.contains(spec.id) && (loop.empty() || loop == loops.at(spec.id))) continue;
         const LastRow row{spec.id, name, loop};
         const auto is_in = [&](const Directory& lists) {
-            return std::ranges::count(std::ranges::equal_range(lists.last_rows, row.flow, {}, &LastRow::flow), row) > 0;
+            return std::count(std::ranges::lower_bound(lists.last_rows, row.flow, {}, &LastRow::flow),
+                              std::ranges::upper_bound(lists.last_rows, row.flow, {}, &LastRow::flow), row) > 0;
         };
         // Lists that have noted it since may be several versions ahead, and know which rows came later.
         if (!is_in(next) || is_in(before)) rows.push_back(row);

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <array>
-#include <ranges>
+#include <vector>
 
 namespace punctual {
 namespace {
@@ -43,9 +43,11 @@ constexpr std::array spellings{
     "um|µm|μm"sv,
 };
 
-auto parts(std::string_view text, char separator) {
-    return text | std::views::split(separator) |
-           std::views::transform([](auto part) { return std::string_view(part.begin(), part.end()); });
+std::vector<std::string_view> parts(std::string_view text, char separator) {
+    std::vector<std::string_view> found;
+    for (std::size_t from = 0; from <= text.size(); from += found.back().size() + 1)
+        found.push_back(text.substr(from, text.find(separator, from) - from));
+    return found;
 }
 
 std::string_view first_spelling(std::string_view unit) {
