@@ -26,8 +26,15 @@ and a write of several values lies over the quality's address. So it is a second
 ## The age of a value from history
 
 This machine's time of day less the row's was the first plan. But clocks need not agree, and a server that is 5 s behind would call a stale value good.
-The controller knows the gateways' date, but its port does not give it. So the server looks up the row of its first live reading, and has one moment on both clocks.
-That overstates ages by that reading's delay and never understates them, and is tested with errors of a day either way.
+Next the server looked up the row of its first live reading, and so had one moment on both clocks. I wrote that this never understates an age. [It does](bugs/modbus-value-seems-younger-after-clocks-go-back.md), once the gateways' clocks have been set back.
+
+## What gateways remember
+
+Each gateway now keeps, in memory, each flow's last arrival that it heard or stored a copy of, and tells all of them in one message. That gives the age, by monotonic clocks alone, and spares most searches.
+
+- **Is it the last?** Two gateways know of every acknowledged arrival. So the latest of the answers is the last, if at most one gateway has not answered or has restarted since it was sent. Otherwise history decides, as before.
+- **A copy has no age.** A batch may have waited at its sender or on the wire for any time, and its own dates are times of day.
+- **One pass over the disk** for all flows would also serve after restarts, but gives no age, and reads an hour of rows if one sensor is silent.
 
 ## What the searches cost
 
@@ -40,7 +47,7 @@ History is asked flow by flow, and each search passes over the recent rows of al
 | 624 at 50 ms and 1,950 at 16 s | 2,369 to 2,476 | 1,758 to 1,837 | 16.3 s | 16.3 s |
 
 The first answer now comes after 0.8 to 1.2 s, not 0.1 s, so in the last two rows most of the gain is live readings. I had guessed 400 searches a second for the second plant, and it is far fewer.
-**So the feature does its job on a unit, and little on a whole plant.** The fix is one query for every flow's last row, which a gateway could answer in one pass. It needs a new request on the wire, and is not built.
+**So the feature does its job on a unit, and little on a whole plant.** The fix is one query for every flow's last row, which a gateway could answer in one pass. These figures are from before gateways remembered last values.
 
 In the last plant, searching flat out took a gateway from 29 or 30% of a core to 37 or 38%. Held to a quarter of the time after a first burst, it takes it to 32%.
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <set>
 
 #include "punctual/controller/control_port.hpp"
@@ -24,7 +25,9 @@ public:
                 .vacant = flow != taken,
                 .reachable = flow != cut_off};
     }
-    [[nodiscard]] std::vector<GatewayStatus> gateways() const override { return {}; }
+    [[nodiscard]] std::vector<GatewayStatus> gateways() const override {
+        return {{Address{0}}, {Address{1}}, {Address{2}}};
+    }
     void subscribe(ControlListener& listener) override { listeners_.push_back(&listener); }
     void open(FlowId flow) override { opened.insert(flow); }
     void close(FlowId flow) override { opened.erase(flow); }
@@ -58,6 +61,7 @@ public:
         const UtcTime sampled = date() - age;
         const Payload payload = format_of(listed, flow).pack(numbers);
         stored.push_back({flow, RowKind::arrival, stored.size(), sampled, 10ms, payload});
+        last_arrivals[flow] = {flow, stored.back().serial, payload, time - age};
         return {flow, stored.back().serial, payload, time, time - age, 10ms, sampled + clock_error};
     }
     void deliver(const Reading& reading) {
@@ -77,10 +81,11 @@ public:
         for (ControlListener* listener : listeners_) listener->on_directory(listed);
     }
     /// By the gateways' clocks.
-    [[nodiscard]] UtcTime date() const { return UtcTime{500'000h} + time.time_since_epoch(); }
+    [[nodiscard]] UtcTime date() const { return UtcTime{500'000h} + time.time_since_epoch() + clock_step; }
 
     Instant time{10s};
     Duration search_time{};  ///< What each query of history takes.
+    Duration clock_step{};   ///< Of the gateways' time of day.
     Duration clock_error{};  ///< Of the bridge's own time of day.
     Directory listed{.flows = {entry_of("PT", pressure, Direction::up), entry_of("FT", meter, Direction::up),
                                entry_of("CV", control_valve, Direction::down), entry_of("PUMP", pump, Direction::down)},
@@ -93,6 +98,7 @@ public:
     std::set<FlowId> opened;
     std::vector<std::string> commands;
     std::vector<HistoryRow> stored;
+    std::map<FlowId, wire::LastArrival> last_arrivals;
     std::string incomplete;
 
 private:

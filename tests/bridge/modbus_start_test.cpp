@@ -1,9 +1,8 @@
-// What the Modbus server takes from history as it starts.
+// What the Modbus server takes from the gateways and from history as it starts.
 #include <gmock/gmock.h>
 
 #include "modbus_plant.hpp"
 #include "punctual/bridge/last_values.hpp"
-#include "support/known_issue.hpp"
 
 namespace punctual::bridge {
 namespace {
@@ -11,20 +10,37 @@ namespace {
 using testing::ElementsAre;
 using testing::FieldsAre;
 
+/// Unless a test says otherwise, the first gateway has heard everything. The others have just restarted, so only
+/// history can tell whether they had a later value.
 struct Start : testing::Test {
+    std::unique_ptr<LastValues> search(ProcessImage& into, bool with_valves = true) {
+        const auto ask = [this](Address gateway, wire::OnLastArrivals answer) {
+            return asked.emplace(gateway, std::move(answer)).second;
+        };
+        return std::make_unique<LastValues>(plant, into, with_valves, ask,
+                                            [this] { return plant.date() + plant.clock_error; });
+    }
     void start() {
-        last_values = std::make_unique<LastValues>(plant, image, true, plant.date() + plant.clock_error);
+        last_values = search(image);
         plant.admit_all();
         plant.answer_queries();
+        all_answer();
     }
-    void hear_meter() {
-        plant.deliver(meter, {1, 0});
-        plant.answer_queries();
+    void answer(Address gateway, Duration running_for, const std::map<FlowId, wire::LastArrival>& arrivals = {}) {
+        wire::LastArrivals memory{.started = plant.time - running_for};
+        for (const auto& [flow, arrival] : arrivals) memory.arrivals.push_back(arrival);
+        asked.at(gateway)(gateway, memory);
+    }
+    void all_answer(Duration others_running_for = 0s) {
+        answer(Address{0}, 24h, plant.last_arrivals);
+        answer(Address{1}, others_running_for);
+        answer(Address{2}, others_running_for);
     }
     Sample sample(FlowId flow = pressure) { return image.sample(flow, plant.time); }
 
     ModbusPlant plant;
     ProcessImage image{plant};
+    std::map<Address, wire::OnLastArrivals> asked;
     std::unique_ptr<LastValues> last_values;
 };
 
@@ -36,39 +52,79 @@ TEST_P(StartWithClockError, GivesTheLastValueItsTrueAge) {
     plant.store(pressure, {1}, 2s);
     plant.store(pressure, {2}, 1s);
     start();
-    for (int i = 0; i < 5; ++i) hear_meter();
+    // The gateways give their date.
+    plant.clock_error = 0s;
+    last_values->poll();
+    plant.answer_queries();
     EXPECT_TRUE(last_values->done());
-    EXPECT_THAT(sample(), FieldsAre(ElementsAre(2), Quality::good, 1010ms));
-    plant.time += 500ms;
+    EXPECT_THAT(sample(), FieldsAre(ElementsAre(2), Quality::good, 1s));
+    plant.time += 501ms;
     EXPECT_EQ(sample().quality, Quality::stale);
 }
 
 TEST_F(Start, CallsAValueStaleUntilItsAgeIsKnown) {
     plant.store(pressure, {2}, 0s);
+    last_values = search(image);
+    plant.admit_all();
+    plant.answer_queries();
+    EXPECT_THAT(sample(), FieldsAre(ElementsAre(2), Quality::stale, std::nullopt));
+    EXPECT_FALSE(last_values->done());
+}
+
+struct StartAfterAStep : Start, testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Seconds, StartAfterAStep, testing::Values(-61, -59, 59));
+
+TEST_P(StartAfterAStep, OfTheGatewaysClocksGivesAValueItsTrueAge) {
+    plant.store(pressure, {2}, 0s);
+    plant.time += 1min;
+    plant.clock_step = std::chrono::seconds(GetParam());
+    start();
+    plant.deliver(meter, {1, 0});
+    plant.answer_queries();
+    EXPECT_THAT(sample(), FieldsAre(ElementsAre(2), Quality::stale, 1min));
+}
+
+TEST_F(Start, GivesNoAgeToARowThatNoGatewayRemembers) {
+    plant.store(pressure, {1}, 1s);
+    const auto remembered = plant.last_arrivals;
+    plant.store(pressure, {2}, 0s);
+    plant.last_arrivals = remembered;
     start();
     EXPECT_THAT(sample(), FieldsAre(ElementsAre(2), Quality::stale, std::nullopt));
 }
 
-TEST_F(Start, GivesNoAgeToAValueFromTheFuture) {
-    plant.store(pressure, {2}, -1s);
-    start();
-    hear_meter();
+TEST_F(Start, TakesNoGatewaysWordWhileTwoOthersMayHaveHadALaterValue) {
+    plant.store(pressure, {1}, 1s);
+    last_values = search(image);
+    answer(Address{0}, 24h, plant.last_arrivals);
+    EXPECT_EQ(sample().quality, Quality::none);
+    answer(Address{1}, 999ms);
+    EXPECT_EQ(sample().quality, Quality::none);
+    answer(Address{2}, 1s);
+    EXPECT_THAT(sample().numbers, ElementsAre(1));
+}
+
+TEST_F(Start, TakesTheCopyOfWhatAGatewayThatIsAwayHeardLater) {
+    plant.store(pressure, {1}, 1s);
+    last_values = search(image);
+    answer(Address{0}, 24h, plant.last_arrivals);
+    plant.store(pressure, {2}, 0s);
+    plant.last_arrivals.at(pressure).is_copy = true;
+    answer(Address{1}, 24h, plant.last_arrivals);
     EXPECT_THAT(sample(), FieldsAre(ElementsAre(2), Quality::stale, std::nullopt));
 }
 
-TEST_F(Start, KnownIssueAValueSeemsYoungerOnceTheGatewaysClocksAreSetBack) {
-    constexpr Duration set_back = 59s;
-    plant.store(pressure, {2}, 1min - set_back);
-    start();
-    hear_meter();
-    expect_known_issue(to_seconds(sample().age.value_or(1min)), {.right = testing::Ge(60), .at_worst = testing::Ge(1)});
+TEST_F(Start, ShowsNoValveIfItTakesNoWrites) {
+    plant.store(control_valve, {50}, 100ms);
+    last_values = search(image, false);
+    all_answer(24h);
+    EXPECT_EQ(sample(control_valve).quality, Quality::none);
 }
 
 TEST_F(Start, FindsTheLastOfManyReadingsOfASensorThatHasLongBeenSilent) {
     for (int i = 2500; i >= 0; --i) plant.store(pressure, {1.0 * i}, 30min + i * 100ms);
     start();
-    hear_meter();
-    EXPECT_THAT(sample(), FieldsAre(ElementsAre(0), Quality::stale, 30min + 10ms));
+    EXPECT_THAT(sample(), FieldsAre(ElementsAre(0), Quality::stale, 30min));
 }
 
 TEST_F(Start, WaitsUntilHistoryIsWhole) {
@@ -86,7 +142,7 @@ TEST_F(Start, WaitsUntilHistoryIsWhole) {
 
 TEST_F(Start, LetsTheGatewaysRestAfterLongSearches) {
     plant.store(pressure, {2}, 30min);
-    last_values = std::make_unique<LastValues>(plant, image, true, plant.date());
+    last_values = search(image);
     plant.time += 3s;
     plant.answer_queries();
     EXPECT_EQ(sample().quality, Quality::none);
@@ -96,7 +152,7 @@ TEST_F(Start, LetsTheGatewaysRestAfterLongSearches) {
     EXPECT_THAT(sample().numbers, ElementsAre(2));
 }
 
-TEST_F(Start, KnownIssueMostOfThousandsOfSlowFlowsHaveNoValueAfterTenSeconds) {
+TEST_F(Start, GivesThousandsOfSlowFlowsTheirValuesAtOnce) {
     std::vector<FlowId> slow;
     while (slow.size() < 3000) {
         FlowEntry entry = plant.listed.flows.front();
@@ -107,15 +163,13 @@ TEST_F(Start, KnownIssueMostOfThousandsOfSlowFlowsHaveNoValueAfterTenSeconds) {
         plant.store(entry.spec.id, {1}, 1s);
     }
     ProcessImage large(plant);
-    LastValues search(plant, large, false, plant.date());
-    plant.search_time = 5ms;
-    for (const Instant until = plant.time + 10s; plant.time < until; plant.time += 10ms) {
-        search.poll();
-        plant.answer_queries();
-    }
+    last_values = search(large, false);
+    all_answer(24h);
     const auto without_value = std::ranges::count_if(
         slow, [&](FlowId flow) { return large.sample(flow, plant.time).quality == Quality::none; });
-    expect_known_issue(without_value, {.right = 0, .at_worst = testing::Le(2200)});
+    EXPECT_EQ(without_value, 0);
+    plant.answer_queries();
+    EXPECT_TRUE(last_values->done());
 }
 
 TEST_F(Start, NeverGoesBackToAnEarlierValue) {
@@ -140,6 +194,7 @@ TEST_F(Start, LeavesOutAValueInFormerUnits) {
 TEST_F(Start, LeavesOutAValueOfAnEarlierReleaseThatMayBeInFormerUnits) {
     plant.store(pressure, {1}, 1s);
     plant.stored.back().payload.label = {};
+    plant.last_arrivals.at(pressure).payload.label = {};
     plant.listed.instruments.revisions = {{pressure, {}, 9, {{.units = "psi"}}},
                                           {pressure, plant.date(), 9, {{.units = "bar"}}}};
     start();
@@ -149,18 +204,16 @@ TEST_F(Start, LeavesOutAValueOfAnEarlierReleaseThatMayBeInFormerUnits) {
 TEST_F(Start, ShowsAValvesLastCommandAsStaleAndDoesNotSendItAgain) {
     const Payload half_open = plant.store(control_valve, {50}, 100ms).payload;
     start();
-    hear_meter();
     EXPECT_TRUE(plant.commands.empty());
     plant.open(control_valve);
     ASSERT_EQ(image.command({{control_valve, half_open}}, {plant.time, plant.time, 1}), ProcessImage::Dispatch::sent);
-    EXPECT_THAT(sample(control_valve), FieldsAre(ElementsAre(50), Quality::stale, 610ms));
+    EXPECT_THAT(sample(control_valve), FieldsAre(ElementsAre(50), Quality::stale, 600ms));
 }
 
 TEST_F(Start, RestoresTheLastSoundValueFromBeforeAFault) {
     plant.store(pressure, {1}, 1s);
     plant.store(pressure, {NAN}, 500ms);
     start();
-    hear_meter();
     EXPECT_EQ(sample().quality, Quality::fault);
     EXPECT_THAT(image.last_sound(pressure), ElementsAre(1));
 }
@@ -180,7 +233,7 @@ TEST_F(Start, JudgesAValueSoundByTheLimitsOfItsTime) {
     plant.listed.ranges = {{pressure, {0, 10}}};
     plant.store(pressure, {51}, 1s);
     ProcessImage restarted(plant);
-    const LastValues search(plant, restarted, true, plant.date());
+    last_values = search(restarted);
     plant.answer_queries();
     EXPECT_THAT(restarted.last_sound(pressure), ElementsAre(50));
 }

@@ -6,6 +6,8 @@ import socket
 import subprocess
 import time
 from datetime import datetime
+from pathlib import Path
+from unittest import mock
 
 from live_plant import ServingTest, children_of, eventually
 from program import SOURCE
@@ -78,6 +80,26 @@ class ModbusMap(ServingTest):
         self.assertEqual(self.read(DISCRETE, 2, 2), [0, 0])
         eventually(lambda: self.write(COIL, 0, 1, 0) == "" and self.read(COIL, 0, 10) == [1] + 9 * [0])
 
+    def test_a_value_seems_no_younger_once_the_gateways_clocks_are_set_back(self) -> None:
+        step = self.scratch / "step"
+        step.write_text("+0")
+        library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+        with mock.patch.dict(os.environ, LD_PRELOAD=str(library), FAKETIME_TIMESTAMP_FILE=str(step),
+                             FAKETIME_CACHE_DURATION="1", FAKETIME_DONT_FAKE_MONOTONIC="1"):
+            sensor = children_of(self.run_plant())["PT"]
+        eventually(lambda: self.attempt("history", "PT.PV"))
+        os.kill(sensor, signal.SIGSTOP)
+        self.addCleanup(os.kill, sensor, signal.SIGCONT)
+        stopped = time.monotonic()
+        time.sleep(1)
+        step.write_text("-3")
+        time.sleep(4)
+        self.serve()
+        # In tenths of a second. The highest stands for no age.
+        eventually(lambda: self.read(INPUT, 2) not in ([], [65535]))
+        least_age_s = time.monotonic() - stopped
+        self.assertGreater(self.read(INPUT, 2)[0] / 10, least_age_s - 0.2)
+
     def test_the_first_answer_has_the_last_values_with_their_age_and_quality(self) -> None:
         sensor = children_of(self.run_plant())["PT"]
         before = len(self.attempt("history", "SLOW.PV"))
@@ -97,7 +119,7 @@ class ModbusMap(ServingTest):
             last = self.attempt("history", flow)[-1]
             sampled = datetime.fromisoformat(last["time"]).timestamp()
             self.assertAlmostEqual(value / 100, last["value"], delta=0.0051)
-            # The age may be too high by the time that one live reading took, which is within its deadline.
+            # The age may be too high by the reading's uncertainty and a round trip to its gateway.
             self.assertTrue(asked - sampled <= age / 10 <= answered - sampled + 0.6, flow)
             self.assertIn(quality, [STALE] if age / 10 > life_s else [GOOD, DEGRADED], flow)
 

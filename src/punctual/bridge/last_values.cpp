@@ -16,41 +16,86 @@ constexpr Duration most_credit = 8s;
 
 }  // namespace
 
-LastValues::LastValues(ControlPort& port, ProcessImage& image, bool with_valves, UtcTime time_of_day)
+LastValues::LastValues(ControlPort& port, ProcessImage& image, bool with_valves, Ask ask, Date date)
     : port_(port),
       image_(image),
       with_valves_(with_valves),
-      started_(port.now()),
-      own_date_(time_of_day),
-      next_dating_(started_) {
-    port.subscribe(*this);
+      ask_(std::move(ask)),
+      date_(std::move(date)),
+      started_(port.now()) {
     search_all();
-}
-
-void LastValues::search_all() {
-    waiting_.clear();
-    std::vector<FlowSpec> flows;
-    for (const FlowEntry& entry : port_.directory().flows) {
-        if (with_valves_ || entry.spec.direction == Direction::up) flows.push_back(entry.spec);
-    }
-    // By their turn, most fast flows have had a live reading and need no search.
-    std::ranges::stable_sort(flows, std::greater{}, &FlowSpec::period);
-    for (const FlowSpec& flow : flows) waiting_.emplace(started_, Search{flow, stale_after(flow)});
     poll();
 }
 
-void LastValues::poll() {
-    while (running_ < most_running && !waiting_.empty() && waiting_.begin()->first <= port_.now() &&
-           paid_until_ < port_.now() + most_credit) {
-        const Search search = std::move(waiting_.extract(waiting_.begin()).mapped());
-        if (image_.format(search.flow.id) != nullptr && image_.last_sound(search.flow.id).empty()) ask(search);
+bool LastValues::done() const {
+    const auto is_awaited = [](const auto& each) {
+        return each.second.ask_at != Instant::min() && each.second.started == never;
+    };
+    return waiting_.empty() && running_ == 0 && std::ranges::none_of(witnesses_, is_awaited);
+}
+
+bool LastValues::is_wanted(FlowId flow) const {
+    const PayloadFormat* format = image_.format(flow);
+    return format != nullptr && (with_valves_ || format->flow().direction == Direction::up);
+}
+
+void LastValues::ask_gateways() {
+    for (const GatewayStatus& each : port_.gateways()) {
+        Witness& witness = witnesses_[each.gateway];
+        if (witness.started != never || port_.now() < witness.ask_at) continue;
+        if (ask_(each.gateway, std::bind_front(&LastValues::on_memory, this)))
+            witness.ask_at = port_.now() + std::exchange(witness.pause, 2 * witness.pause);
     }
 }
 
-void LastValues::ask(const Search& search) {
+void LastValues::on_memory(Address gateway, const wire::LastArrivals& memory) {
+    Instant& started = witnesses_[gateway].started;
+    started = std::min(started, memory.started);
+    for (const wire::LastArrival& arrival : memory.arrivals) {
+        const auto [place, is_new] = found_.try_emplace(arrival.flow);
+        Found& found = place->second;
+        if (is_new ||
+            (found.is_remembered ? arrival.supersedes(found.arrival) : arrival.serial >= found.arrival.serial))
+            found = {arrival, true, found.is_last};
+    }
+    // Two gateways know of each arrival, so one that has not answered, or has restarted since, hides none.
+    std::vector<Instant> starts;
+    for (const GatewayStatus& each : port_.gateways()) starts.push_back(witnesses_[each.gateway].started);
+    std::ranges::sort(starts, std::greater{});
+    const Instant whole_from = starts.size() < 2 ? never : starts[1];
+    for (auto& [flow, found] : found_) {
+        const Duration slack = found.arrival.is_copy ? wire::longest_way_to_a_copy : 0s;
+        found.is_last = found.is_last || found.arrival.sent_after - slack >= whole_from;
+        if (found.is_last) restore(found);
+    }
+    poll();
+}
+
+void LastValues::search_all() {
+    searched_from_ = date_of_start();
+    waiting_.clear();
+    std::vector<FlowSpec> flows;
+    for (const FlowEntry& entry : port_.directory().flows) flows.push_back(entry.spec);
+    // By their turn, most fast flows have had a live reading and need no search.
+    std::ranges::stable_sort(flows, std::greater{}, &FlowSpec::period);
+    for (const FlowSpec& flow : flows) waiting_.emplace(started_, Search{flow, stale_after(flow)});
+}
+
+void LastValues::poll() {
+    // Searches that went by this machine's clock, before a gateway gave its own, may have ended with nothing.
+    if (searched_from_ > date_of_start() + reach / 2) search_all();
+    ask_gateways();
+    while (running_ < most_running && !waiting_.empty() && waiting_.begin()->first <= port_.now() &&
+           paid_until_ < port_.now() + most_credit) {
+        const Search search = std::move(waiting_.extract(waiting_.begin()).mapped());
+        if (is_wanted(search.flow.id) && image_.last_sound(search.flow.id).empty()) ask_history(search);
+    }
+}
+
+void LastValues::ask_history(const Search& search) {
     if (running_++ == 0) charged_to_ = port_.now();
     const HistoryQuery query{.flow = search.flow.id,
-                             .from = search.newest ? search.newest->at : date_.value_or(own_date_) - search.span,
+                             .from = search.newest ? search.newest->at : date_of_start() - search.span,
                              .from_serial = search.newest ? search.newest->serial + 1 : 0,
                              .limit = page_rows};
     port_.history(query, [this, search](const History& answer) {
@@ -69,11 +114,12 @@ void LastValues::on_answer(Search search, const History& answer) {
     if (!answer.rows.empty()) search.newest = answer.rows.back();
     const PastFormats past(port_.directory(), search.flow.id);
     for (const HistoryRow& row : answer.rows) {
-        if (has_present_meaning(past, row) && image_.is_sound(row.flow, past.unpack(row.payload).values))
+        if (has_present_meaning(past, row.flow, row.payload) &&
+            image_.is_sound(row.flow, past.unpack(row.payload).values))
             search.sound = row.payload;
     }
     if (whole) {
-        if (search.newest) restore(*std::exchange(search.newest, std::nullopt));
+        if (search.newest) on_last_row(*std::exchange(search.newest, std::nullopt));
         if (search.sound) image_.restore_sound(search.flow.id, *search.sound);
         if (search.sound || search.span >= longest) return;
     }
@@ -86,43 +132,28 @@ void LastValues::on_answer(Search search, const History& answer) {
     waiting_.emplace(due, std::move(search));
 }
 
+void LastValues::on_last_row(const HistoryRow& row) {
+    const auto [place, is_new] = found_.try_emplace(row.flow);
+    Found& found = place->second;
+    if (is_new || row.serial > found.arrival.serial) found = {{row.flow, row.serial, row.payload}};
+    found.is_last = true;
+    restore(found);
+}
+
 // A register has no room to say that its value is in the units that the flow had before.
-bool LastValues::has_present_meaning(const PastFormats& past, const HistoryRow& row) const {
-    const PayloadFormat* present = image_.format(row.flow);
-    const StoredValues stored = past.unpack(row.payload);
+bool LastValues::has_present_meaning(const PastFormats& past, FlowId flow, const Payload& payload) const {
+    const PayloadFormat* present = image_.format(flow);
+    const StoredValues stored = past.unpack(payload);
     return present != nullptr && stored.is_certain && present->reads(stored.format.label().meaning);
 }
 
-void LastValues::restore(const HistoryRow& row) {
-    if (!has_present_meaning(PastFormats(port_.directory(), row.flow), row)) return;
-    if (!date_) {
-        undated_.push_back(row);
-        return image_.restore(row, std::nullopt);
-    }
-    // A row from the future shows that the gateways' clocks have been set back, by who knows how much.
-    const Instant sent_after = started_ + (row.at - *date_);
-    image_.restore(row, sent_after <= port_.now() ? std::optional(sent_after) : std::nullopt);
-}
-
-void LastValues::on_reading(const Reading& reading) {
-    if (reading.handed_over < next_dating_) return;
-    next_dating_ = never;
-    // The search reaches further back with each try, in case this machine's clock is far ahead.
-    const HistoryQuery query{
-        .flow = reading.flow, .from = reading.sampled - dating_span_, .from_serial = reading.serial, .limit = 1};
-    port_.history(query, [this, reading](const History& answer) {
-        if (answer.rows.empty() || answer.rows[0].serial != reading.serial) {
-            if (answer.incomplete.empty())
-                dating_span_ = std::min<Duration>(16 * dating_span_, std::chrono::years(100));
-            next_dating_ = port_.now();
-            return;
-        }
-        const HistoryRow& row = answer.rows[0];
-        date_ = row.at + row.uncertainty - (reading.sent_after - started_);
-        for (const HistoryRow& found : std::exchange(undated_, {})) restore(found);
-        // Searches that went by this machine's clock may have ended with nothing.
-        if (own_date_ > *date_ + reach / 2) search_all();
-    });
+void LastValues::restore(const Found& found) {
+    const wire::LastArrival& last = found.arrival;
+    if (!is_wanted(last.flow) ||
+        !has_present_meaning(PastFormats(port_.directory(), last.flow), last.flow, last.payload))
+        return;
+    const bool has_age = found.is_remembered && !last.is_copy;
+    image_.restore(last.flow, last.serial, last.payload, has_age ? std::optional(last.sent_after) : std::nullopt);
 }
 
 }  // namespace punctual::bridge

@@ -2,28 +2,46 @@
 
 #include "punctual/bridge/process_image.hpp"
 #include "punctual/values/revisions.hpp"
+#include "punctual/wire/last_arrivals.hpp"
 
 namespace punctual::bridge {
 
-/// After a start, looks up in history the last value of each flow that has none yet, and if that is a fault, the last
-/// sound one. It does no I/O.
+/// After a start, finds the last value of each flow that has none yet, and if that is a fault, the last sound one. It
+/// does no I/O.
 ///
-/// History has the gateways' time of day, and this machine's may differ. So ages come from one live reading, whose
-/// time is known on both clocks once its own row has been looked up. See journal/modbus-maps.md.
-class LastValues final : private ControlListener {
+/// Gateways remember each flow's last value, and tell all at once. History, which is slow, is searched for those that
+/// they may have forgotten. A row's date is by clocks that may have been stepped since, so only the gateway that heard
+/// a value can give its age. See journal/modbus-maps.md.
+class LastValues {
 public:
     /// How long a value may have been stale and still be found. Each silent flow costs the gateways a search so long.
     static constexpr Duration reach = 1h;
 
-    /// `time_of_day` only says where to begin the search. The port must stop before this does.
-    LastValues(ControlPort& port, ProcessImage& image, bool with_valves, UtcTime time_of_day);
+    /// As `ControllerClient::ask_last_arrivals` and `history_date`.
+    using Ask = std::function<bool(Address gateway, wire::OnLastArrivals answer)>;
+    using Date = std::function<UtcTime()>;
+
+    /// The port must stop before this does.
+    LastValues(ControlPort& port, ProcessImage& image, bool with_valves, Ask ask, Date date);
 
     /// Asks what has fallen due. Call it a few times a second.
     void poll();
-    /// Whether every search has ended, and all that was found has its age.
-    [[nodiscard]] bool done() const { return waiting_.empty() && running_ == 0 && undated_.empty(); }
+    /// Whether every search has ended, and each gateway that was asked has answered.
+    [[nodiscard]] bool done() const;
 
 private:
+    /// One gateway's memory.
+    struct Witness {
+        Instant ask_at = Instant::min();
+        Duration pause = 1s;      ///< Until it is asked again. It doubles, since a gateway of 0.3.0 never answers.
+        Instant started = never;  ///< Once it has answered.
+    };
+    /// The latest that is known of a flow.
+    struct Found {
+        wire::LastArrival arrival;
+        bool is_remembered = false;  ///< Otherwise only history has it, and its `sent_after` means nothing.
+        bool is_last = false;        ///< No later one had been acknowledged at the start.
+    };
     struct Search {
         FlowSpec flow;
         Duration span{};                   ///< How far it looks back from the start.
@@ -32,26 +50,30 @@ private:
         Duration pause = 1s;               ///< Before the next try, if history is incomplete. It doubles.
     };
 
-    void on_reading(const Reading& reading) override;
+    void ask_gateways();
+    void on_memory(Address gateway, const wire::LastArrivals& memory);
     void search_all();
-    void ask(const Search& search);
+    void ask_history(const Search& search);
     void on_answer(Search search, const History& answer);
-    [[nodiscard]] bool has_present_meaning(const PastFormats& past, const HistoryRow& row) const;
-    void restore(const HistoryRow& row);
+    void on_last_row(const HistoryRow& row);
+    void restore(const Found& found);
+    [[nodiscard]] bool is_wanted(FlowId flow) const;
+    [[nodiscard]] bool has_present_meaning(const PastFormats& past, FlowId flow, const Payload& payload) const;
+    [[nodiscard]] UtcTime date_of_start() const { return date_() - (port_.now() - started_); }
 
     ControlPort& port_;
     ProcessImage& image_;
     bool with_valves_;
+    Ask ask_;
+    Date date_;
     Instant started_;
-    UtcTime own_date_;             ///< Of the start, by this machine's clock.
-    std::optional<UtcTime> date_;  ///< The latest that the gateways' clocks can have shown at the start.
-    Instant next_dating_;          ///< From when a live reading is to be looked up.
-    Duration dating_span_ = 2s;
+    std::map<Address, Witness> witnesses_;
+    std::map<FlowId, Found> found_;
+    UtcTime searched_from_;                   ///< The date of the start, as it seemed when the searches began.
     std::multimap<Instant, Search> waiting_;  ///< By when each is due.
     std::size_t running_ = 0;
     Instant charged_to_;                   ///< The searches' time up to here is in `paid_until_`.
     Instant paid_until_ = Instant::min();  ///< When they will have had no more than their share of the time.
-    std::vector<HistoryRow> undated_;
 };
 
 }  // namespace punctual::bridge

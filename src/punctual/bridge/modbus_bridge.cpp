@@ -35,7 +35,9 @@ ModbusBridge::ModbusBridge(net::Loop& loop, const client::Access& access, const 
               .prompt_receipts = true}) {
     plant_.connect();
     bank_.emplace(plant_, options, map_file ? layout_in(*map_file, plant_.directory(), options) : nullptr);
-    last_values_.emplace(plant_, bank_->image(), options.allow_writes, net::utc_now());
+    last_values_.emplace(plant_, bank_->image(), options.allow_writes,
+                         std::bind_front(&client::ControllerClient::ask_last_arrivals, &plant_),
+                         [this] { return plant_.history_date(); });
     upkeep_.emplace(loop, 250ms, [this] {
         bank_->release_idle_valves();
         last_values_->poll();

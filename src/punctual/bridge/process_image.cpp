@@ -36,7 +36,7 @@ void ProcessImage::on_directory(const Directory& directory) {
 void ProcessImage::on_reading(const Reading& reading) {
     Tag* tag = find(reading.flow);
     if (tag == nullptr) return;
-    // History's answer may have overtaken a reading that was on its way.
+    // A restored value may have overtaken a reading that was on its way.
     if (tag->restored && reading.serial < tag->restored->serial && reading.sent_after < tag->restored->at) return;
     keep(*tag, reading.payload, reading.sent_after);
 }
@@ -76,14 +76,14 @@ void ProcessImage::keep(Tag& tag, const Payload& payload, std::optional<Instant>
     tag.restored.reset();
 }
 
-void ProcessImage::restore(const HistoryRow& row, std::optional<Instant> sent_after) {
-    Tag* tag = find(row.flow);
+void ProcessImage::restore(FlowId flow, Serial serial, const Payload& payload, std::optional<Instant> sent_after) {
+    Tag* tag = find(flow);
     if (tag == nullptr || (!tag->payload.empty() && !tag->restored)) return;
     // A receipt is dated by the valve, which was handed the command within its deadline.
-    const FlowSpec& spec = format(row.flow)->flow();
+    const FlowSpec& spec = format(flow)->flow();
     if (sent_after && spec.direction == Direction::down) *sent_after -= spec.deadline;
-    keep(*tag, row.payload, sent_after);
-    tag->restored = Restored{row.serial, port_.now()};
+    keep(*tag, payload, sent_after);
+    tag->restored = Restored{serial, port_.now()};
 }
 
 void ProcessImage::restore_sound(FlowId flow, const Payload& payload) {

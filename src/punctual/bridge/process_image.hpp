@@ -32,8 +32,9 @@ public:
     [[nodiscard]] std::vector<double> last_sound(FlowId flow) const;
     /// Whether the values are no fault, and fit the flow's registers.
     [[nodiscard]] bool is_sound(FlowId flow, const Values& values) const;
-    /// Takes a reading or receipt from history, unless the flow has had a live one. Without `sent_after`, it is stale.
-    void restore(const HistoryRow& row, std::optional<Instant> sent_after);
+    /// Takes a reading or receipt from before the start, unless the flow has had a live one. Without `sent_after`, it
+    /// is stale.
+    void restore(FlowId flow, Serial serial, const Payload& payload, std::optional<Instant> sent_after);
     /// Takes history's last payload that is no fault, unless the flow has one.
     void restore_sound(FlowId flow, const Payload& payload);
 
@@ -57,7 +58,7 @@ private:
         Payload payload;
         Payload last_sound;  ///< The last one that was no fault.
         std::optional<Instant> sent_after;
-        std::optional<Restored> restored;  ///< Set while the payload is one from history.
+        std::optional<Restored> restored;  ///< Set while the payload is one from before the start.
         CommandId confirmed{};
         ValveWrites writes;
         Instant written_until = Instant::min();  ///< How long the last write would hold the valve.

@@ -177,6 +177,12 @@ bool ControllerClient::ask_links(Address gateway, const wire::LinksWanted& wante
     return asked;
 }
 
+bool ControllerClient::ask_last_arrivals(Address gateway, wire::OnLastArrivals answer) {
+    bool asked = false;
+    parts_->call([&] { asked = parts_->controller.ask_last_arrivals(gateway, std::move(answer)); });
+    return asked;
+}
+
 void ControllerClient::at_once(const std::function<void(Instant)>& work) {
     if (parts_->waker.inside()) return work(now());
     parts_->waker.enter([&](Instant fresh) {

@@ -66,6 +66,8 @@ public:
     void queued(FlowId flow, int readings);
     /// Asks a gateway for a page of its survey. False if that gateway does not answer. Use it through a `LinkWatch`.
     bool ask_links(Address gateway, const wire::LinksWanted& wanted, wire::OnLinkPage answer);
+    /// Asks a gateway for the last value of each flow that it remembers. See `Controller::ask_last_arrivals`.
+    bool ask_last_arrivals(Address gateway, wire::OnLastArrivals answer);
     /// Makes the calls in `work` take place at one fresh reading of the clock, which it is given. Listeners may be
     /// called before and after `work`.
     void at_once(const std::function<void(Instant now)>& work);

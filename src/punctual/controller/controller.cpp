@@ -65,6 +65,14 @@ bool Controller::ask_links(Address gateway, const wire::LinksWanted& wanted, wir
     return true;
 }
 
+bool Controller::ask_last_arrivals(Address gateway, wire::OnLastArrivals answer) {
+    const control::GatewayLink* link = logic_->around.gateways.find(gateway);
+    if (link == nullptr) return false;
+    logic_->on_last_arrivals = std::move(answer);
+    logic_->around.gateways.send(link->link, wire::LastArrivalsWanted{now()});
+    return true;
+}
+
 wire::StoresSeen Controller::stores_seen() const { return logic_->around.gateways.witness().seen(); }
 
 std::vector<HistoryRow> Controller::unconfirmed_changes() const { return logic_->around.notes.unconfirmed_changes(); }

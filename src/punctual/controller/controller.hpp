@@ -96,6 +96,8 @@ public:
     [[nodiscard]] std::string obstacle(const FlowSpec& wanted) const;
     /// False if that gateway does not answer. Otherwise `answer` gets the next page that comes, if one does.
     bool ask_links(Address gateway, const wire::LinksWanted& wanted, wire::OnLinkPage answer);
+    /// Likewise, but `answer` gets all that come from now on, from any gateway, with their instants on this clock.
+    bool ask_last_arrivals(Address gateway, wire::OnLastArrivals answer);
 
     [[nodiscard]] Instant now() const override;
     [[nodiscard]] const Directory& directory() const override;

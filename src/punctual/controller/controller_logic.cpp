@@ -238,6 +238,19 @@ void Controller::Logic::handle(GatewayLink& /*from*/, const wire::LinkPage& page
     if (on_link_page) answers_.emplace_back(std::bind_front(std::exchange(on_link_page, {}), page));
 }
 
+void Controller::Logic::handle(GatewayLink& from, wire::LastArrivals known) {
+    if (!on_last_arrivals) return;
+    // The answer was made between the request and now. Its clock and this one may each be off, in opposite ways.
+    for (wire::LastArrival& arrival : known.arrivals) {
+        const Duration age = known.answered_at - arrival.sent_after;
+        arrival.sent_after = known.asked_at - age - 2 * control::drift_over(age);
+    }
+    const Duration running_for = known.answered_at - known.started;
+    known.started = around.now - running_for + 2 * control::drift_over(running_for);
+    known.answered_at = around.now;
+    answers_.emplace_back(std::bind_front(on_last_arrivals, from.gateway, std::move(known)));
+}
+
 void Controller::Logic::handle(GatewayLink& from, const wire::HistoryReply& reply) {
     history.on_reply(around.now, from.gateway, reply);
 }

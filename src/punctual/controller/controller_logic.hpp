@@ -45,6 +45,7 @@ public:
     std::vector<ControlListener*> listeners;
     std::uint64_t commands = 0;
     wire::OnLinkPage on_link_page;
+    wire::OnLastArrivals on_last_arrivals;
 
 private:
     void handle(control::GatewayLink& from, const wire::Pulse& pulse);
@@ -61,6 +62,7 @@ private:
     void handle(control::GatewayLink& from, const wire::HistoryReply& reply);
     void handle(control::GatewayLink& from, const wire::StillSearching& searching);
     void handle(control::GatewayLink& from, const wire::LinkPage& page);
+    void handle(control::GatewayLink& from, wire::LastArrivals known);
     void handle(control::GatewayLink& from, const wire::DirectoryUpdate& sent);
 
     void put_in_force(Directory next);

@@ -49,7 +49,10 @@ bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, w
     if (const auto* saved = std::get_if<wire::DirectorySaved>(&message))
         ring.on_saved_lists(peer, saved->stamp.version);
     std::visit(Overloaded{
-                   [&](const wire::Batch& batch) { log.append(batch, BatchLog::Source::peer); },
+                   [&](const wire::Batch& batch) {
+                       log.append(batch, BatchLog::Source::peer);
+                       last_arrivals.add_copies(now, batch);
+                   },
                    [&](const wire::Synced& synced) { replicator.on_synced(now, synced.id, peer); },
                    [&](const wire::Ping& ping) {
                        to_peers.send(link, wire::Pong{ping.sent_at, ports.wall_clock.utc(now),

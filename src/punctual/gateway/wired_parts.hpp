@@ -5,6 +5,7 @@
 
 #include "punctual/core/fading_rate.hpp"
 #include "punctual/gateway/administrators.hpp"
+#include "punctual/gateway/arrival_memory.hpp"
 #include "punctual/gateway/boot_keeper.hpp"
 #include "punctual/gateway/carried_commands.hpp"
 #include "punctual/gateway/checkpoint_keeper.hpp"
@@ -77,6 +78,7 @@ struct WiredSide::Parts {
     PlantClock clock;
     StoreTracker stores;
     Replicator replicator;
+    ArrivalMemory last_arrivals;
     Repair repair;
     Clients clients;
     CarriedCommands carried;

@@ -40,6 +40,7 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
                 .value_or(std::vector<wire::DateStep>{})),
       stores(now, config, directory.directory(), notes_at_start, {log, ring, clock}),
       replicator(config, log, ring, to_peers, clock, ports.drops, counters, std::bind_front(&Parts::on_safe, this)),
+      last_arrivals(now),
       repair(config, log, ring, stores, clock, counters),
       clients(to_clients),
       checkpoints(config, notes_at_start, {log, directory, serial_blocks, stores, ring, clients, to_clients}),
@@ -209,6 +210,7 @@ void WiredSide::Parts::on_safe(Instant now, const std::vector<Arrival>& arrivals
         to_clients.send(writer->link, wire::NotesKept{writer->batch});
     } else {
         clients.deliver(now, arrivals);
+        for (const Arrival& arrival : arrivals) last_arrivals.add(arrival);
     }
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "punctual/wire/core_fields.hpp"
+#include "punctual/wire/last_arrivals.hpp"
 #include "punctual/wire/links.hpp"
 #include "punctual/wire/number_set.hpp"
 #include "punctual/wire/peer_clock.hpp"
@@ -367,11 +368,12 @@ struct DirectoryUpdate {
     static auto fields(auto& self) { return std::tie(self.directory, self.made_from, self.is_released); }
 };
 
-using ToGateway = std::variant<Hello, ClockBeat, Command, Claims, Checkpoints, Notes, HistoryRequest, DirectoryUpdate,
-                               Grants, Statuses, CheckpointsKept, CheckpointsWithheld, CheckpointsWanted, LinksWanted>;
+using ToGateway =
+    std::variant<Hello, ClockBeat, Command, Claims, Checkpoints, Notes, HistoryRequest, DirectoryUpdate, Grants,
+                 Statuses, CheckpointsKept, CheckpointsWithheld, CheckpointsWanted, LinksWanted, LastArrivalsWanted>;
 using ToController =
     std::variant<Pulse, Evidence, Claims, Checkpoints, NotesKept, HistoryReply, DirectoryUpdate, StillSearching,
-                 Statuses, CheckpointsKept, Custody, CheckpointsOffered, ClaimsEcho, LinkPage, Fences>;
+                 Statuses, CheckpointsKept, Custody, CheckpointsOffered, ClaimsEcho, LinkPage, Fences, LastArrivals>;
 
 }  // namespace punctual::wire
 

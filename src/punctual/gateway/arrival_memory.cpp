@@ -1,0 +1,29 @@
+#include "punctual/gateway/arrival_memory.hpp"
+
+#include "punctual/gateway/stored_format.hpp"
+
+namespace punctual {
+
+void ArrivalMemory::add(const Arrival& arrival) {
+    keep({arrival.flow, arrival.serial, arrival.payload, arrival.sent_after});
+}
+
+void ArrivalMemory::add_copies(Instant now, const wire::Batch& batch) {
+    for_each_row(batch, [&](const BatchRow& row) {
+        if (row.kind == wire::RowKind::arrival) keep({row.flow, row.serial, row.labelled_payload(), now, true});
+    });
+}
+
+void ArrivalMemory::keep(const wire::LastArrival& arrival) {
+    wire::LastArrival& last = last_.try_emplace(arrival.flow, arrival).first->second;
+    if (arrival.supersedes(last)) last = arrival;
+}
+
+wire::LastArrivals ArrivalMemory::answer(Instant now, const wire::LastArrivalsWanted& wanted) const {
+    wire::LastArrivals known{.asked_at = wanted.asked_at, .answered_at = now, .started = started_};
+    known.arrivals.reserve(last_.size());
+    for (const auto& [flow, arrival] : last_) known.arrivals.push_back(arrival);
+    return known;
+}
+
+}  // namespace punctual

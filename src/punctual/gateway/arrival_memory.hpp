@@ -1,0 +1,30 @@
+#pragma once
+
+#include <map>
+
+#include "punctual/wire/last_arrivals.hpp"
+#include "punctual/wire/replication.hpp"
+
+namespace punctual {
+
+/// Each flow's last reading or receipt since this gateway started. Like the rows themselves, every one that has been
+/// acknowledged is known to two gateways.
+class ArrivalMemory {
+public:
+    explicit ArrivalMemory(Instant now) : started_(now) {}
+
+    /// This gateway has heard it, and it is on two disks.
+    void add(const Arrival& arrival);
+    /// A peer has just heard these.
+    void add_copies(Instant now, const wire::Batch& batch);
+
+    [[nodiscard]] wire::LastArrivals answer(Instant now, const wire::LastArrivalsWanted& wanted) const;
+
+private:
+    void keep(const wire::LastArrival& arrival);
+
+    Instant started_;
+    std::map<FlowId, wire::LastArrival> last_;
+};
+
+}  // namespace punctual
