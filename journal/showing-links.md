@@ -37,4 +37,4 @@ lock. Working out only the best three channels' loss brought it to 145 ms. The p
 ## What is missing
 
 Loss is the scheduler's estimate. Senders measure their real tries, but don't report them, and a working link is never measured again. So ten minutes after
-a cold start every sound link reads "stale". That is true, and a slow refresh over the air would make it more useful.
+a cold start a sound link reads "stale", [unless an admitted flow rests on it](bugs/links-calls-working-links-stale.md).

@@ -68,6 +68,25 @@ TEST_F(Surveyed, AMeasurementIsNotGoodOnceItIsOldOrUndated) {
     EXPECT_EQ(device(2).links.at(0).state, LinkState::stale);
 }
 
+TEST_F(Surveyed, AnOldMeasurementHoldsOnlyWhileAnAdmittedFlowRestsOnTheLink) {
+    for (const auto& [node, parent] : {std::pair{2, 0}, {3, 2}, {4, 2}}) {
+        hear(node, parent);
+        nodes[node].ways_up = {static_cast<Address>(parent)};
+    }
+    hear(3, 4);
+    troubles.add_admitted(Address{3});
+    const auto states = [&](std::uint16_t node) {
+        std::vector<LinkState> found;
+        for (const Link& link : device(node, 5h).links) found.push_back(link.state);
+        return found;
+    };
+    EXPECT_THAT(states(3), ElementsAre(LinkState::good, LinkState::stale));
+    EXPECT_THAT(states(2), ElementsAre(LinkState::good, LinkState::good, LinkState::stale));
+    nodes[2].lost.push_back({Address{0}, 0s});
+    troubles.add_mark(Address{5}, "weak_link", Address{3});
+    EXPECT_THAT(states(2), ElementsAre(LinkState::lost, LinkState::stale, LinkState::stale));
+}
+
 TEST_F(Surveyed, AMeasurementIsNotGoodWhileAMarkSpeaksAgainstEitherEnd) {
     hear(2, 3);
     troubles.add_mark(Address{2}, "shed", Address{3});

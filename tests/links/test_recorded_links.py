@@ -4,7 +4,6 @@ import json
 import statistics
 from typing import Any
 
-from known_issue import equal_to, expect_known_issue
 from program import SOURCE, ProgramTest
 
 PILOT = SOURCE / "plants/pilot"
@@ -34,11 +33,11 @@ class RecordedLinks(ProgramTest):
                               if not device["device"].startswith("RP")}, {(row["from"], row["to"]) for row in frames})
         self.assertEqual({device["way"][-1][:2] for device in devices}, {"GW"})
 
-    def test_known_issue_links_that_carry_flows_stay_good(self) -> None:
+    def test_links_that_carry_flows_stay_good(self) -> None:
         (self.scratch / "scenario.toml").write_text("duration_s = 660\nscore = [20, 650]\n")
         self.punctual("sim", SOURCE / "examples/instrument/plant", "scenario.toml", "--record", "record")
         states = {device["parent"]["state"] for device in self.links()}
-        expect_known_issue(states, right=equal_to({"good"}), at_worst=equal_to({"stale"}))
+        self.assertEqual(states, {"good"})
 
     def test_a_dead_devices_links_are_not_good_and_its_return_is_a_join(self) -> None:
         self.record('[[event]]\ntype = "power_off"\nat_s = 30\nfor_s = 10\ndevices = ["PT-1040"]\n')

@@ -4,6 +4,7 @@
 #include "punctual/page/saved_source.hpp"
 #include "punctual/record/record_folder.hpp"
 #include "punctual/record/terms.hpp"
+#include "punctual/report/flow_rows.hpp"
 
 namespace punctual::cli {
 namespace {
@@ -39,6 +40,7 @@ SurveyedPlant live_survey(const client::Access& access) {
     for (const FlowEntry& flow : plant.directory().flows) {
         const FlowStatus status = plant.status(flow.spec.id);
         troubles.add_mark(flow.spec.device, name(status.cause), status.blame);
+        if (status.state == FlowState::admitted) troubles.add_admitted(flow.spec.device);
     }
     for (const GatewayStatus& gateway : plant.gateways()) {
         if (gateway.state == GatewayState::lost || gateway.state == GatewayState::unknown)
@@ -58,17 +60,20 @@ SurveyedPlant recorded_survey(const std::filesystem::path& record, std::optional
         throw BadInput(
             fmt::format("{}: this record has no survey, as those of 0.2 and before have none", record.string()));
 
-    std::map<FlowId, std::pair<std::string, std::optional<Address>>> marks;
+    std::map<FlowId, report::Change> states;
     read_status_rows(record, directory, [&](const StatusRow& row) {
-        if (row.at <= at) marks[row.flow] = {std::string(row.cause), row.blame};
+        if (row.at <= at) states[row.flow] = report::change_of(row);
     });
     std::map<Address, bool> lost;
     read_gateway_rows(record, directory, [&](const GatewayRow& row) {
         if (row.at <= at) lost[row.gateway] = row.state == name(GatewayState::lost);
     });
     links::Troubles troubles;
-    for (const FlowEntry& flow : directory.flows)
-        troubles.add_mark(flow.spec.device, marks[flow.spec.id].first, marks[flow.spec.id].second);
+    for (const FlowEntry& flow : directory.flows) {
+        const report::Change& last = states[flow.spec.id];
+        troubles.add_mark(flow.spec.device, last.cause, last.blame);
+        if (last.state == report::State::admitted) troubles.add_admitted(flow.spec.device);
+    }
     for (const auto& [gateway, is_lost] : lost) {
         if (is_lost) troubles.add_lost_gateway(gateway);
     }

@@ -77,6 +77,11 @@ Diagnosis::Diagnosis(const Directory& directory, Snapshot snapshot, TrueTime now
     : now_(now), troubles_(std::move(troubles)) {
     for (const DeviceEntry& device : directory.devices) snapshot_.insert(snapshot.extract(device.address));
     usual_noise_dbm_ = usual_noise_dbm(snapshot_);
+    for (const Address device : troubles_.admitted()) {
+        const std::vector<Address> way = way_up(snapshot_, device);
+        for (std::size_t hop = 1; hop < way.size(); ++hop)
+            in_use_.insert({{way[hop - 1], way[hop]}, {way[hop], way[hop - 1]}});
+    }
     pair_up();
     find_only_ways(directory);
 }
@@ -151,6 +156,8 @@ Link Diagnosis::judge(const Pair& pair) const {
         link.beacons = std::min(link.beacons.value_or(1), end.hears->beacons / 100.0);
     }
     if (!is_dated) link.age.reset();
+    const bool is_current =
+        (link.age && *link.age < measurement_life) || in_use_.contains({pair.near.node->links.node, link.neighbour});
     add_figures(link, pair, true);
     if (link.loss > most_good_loss) {
         Link in_quiet = link;
@@ -161,7 +168,7 @@ Link Diagnosis::judge(const Pair& pair) const {
         link.weakness = is_noisy                            ? Weakness::noise
                         : link.beacons < 1 - most_good_loss ? Weakness::missed_beacons
                                                             : Weakness::signal;
-    } else if (link.age && *link.age < measurement_life && !is_doubted) {
+    } else if (is_current && !is_doubted) {
         link.state = LinkState::good;
     }
     if (link.lost_for) link.state = LinkState::lost;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <unordered_map>
 
@@ -12,7 +13,8 @@ namespace punctual::links {
 
 /// With more, three tries miss more than one message in a hundred.
 inline constexpr double most_good_loss = 0.2;
-/// A link that works is not measured again, so its figures count as the present's only for this long.
+/// A link that works is not measured again, so its figures count as the present's only for this long, unless an
+/// admitted flow rests on it.
 inline constexpr Duration measurement_life = 10min;
 
 /// The worst comes first. A link is `stale` if it was good when measured, and that may no longer hold.
@@ -67,18 +69,24 @@ struct Device {
     [[nodiscard]] std::size_t usable() const { return count(LinkState::good) + count(LinkState::stale); }
 };
 
-/// What a controller knows against a node's measurements: the cause of a mark, or "state_lost" for a gateway.
+/// What a controller knows against a node's measurements: the cause of a mark, or "state_lost" for a gateway. It also
+/// knows whose way up is seen to work.
 class Troubles {
 public:
     /// Give it each flow that is marked. It ignores causes that say nothing of links, such as a busy relay.
     void add_mark(Address device, std::string_view cause, std::optional<Address> blame);
     void add_lost_gateway(Address gateway) { add_mark(gateway, "state_lost", std::nullopt); }
 
+    /// Give it each flow that is admitted. Its device is heard every few seconds, and its messages are on time.
+    void add_admitted(Address device) { admitted_.insert(device); }
+
+    [[nodiscard]] const std::set<Address>& admitted() const { return admitted_; }
     [[nodiscard]] std::string_view of(Address node) const;
     [[nodiscard]] bool is_gone(Address node) const;
 
 private:
     std::unordered_map<Address, std::size_t> causes_;
+    std::set<Address> admitted_;
 };
 
 class Diagnosis {
@@ -113,6 +121,7 @@ private:
     TrueTime now_;
     Troubles troubles_;
     int usual_noise_dbm_ = 0;
+    std::set<std::pair<Address, Address>> in_use_;          ///< The hops of admitted flows' ways up, from either end.
     std::unordered_map<Address, std::vector<Pair>> pairs_;  ///< By their near end.
     std::unordered_map<Address, Address> only_ways_;
     std::unordered_map<Address, Address> only_gateways_;

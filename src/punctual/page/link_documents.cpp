@@ -15,7 +15,9 @@ links::Troubles troubles_at(const Board& board, Board::Step step) {
     links::Troubles troubles;
     for (std::size_t flow = 0; flow < board.directory().flows.size(); ++flow) {
         const report::Change& state = board.state(flow, step);
-        troubles.add_mark(board.listing(flow, step).entry.spec.device, state.cause, state.blame);
+        const Address device = board.listing(flow, step).entry.spec.device;
+        troubles.add_mark(device, state.cause, state.blame);
+        if (state.state == report::State::admitted) troubles.add_admitted(device);
     }
     for (const auto& [gateway, spells] : board.spells()) {
         if (const Spell* spell = board.spell(gateway, step); spell != nullptr && spell->lost())
