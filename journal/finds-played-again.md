@@ -6,7 +6,7 @@ A model that had written none of the code traced those 15, and found no relapse.
 | Script | Why | Does a test play it as strictly? |
 |---|---|---|
 | **Showed (5)** | | |
-| `known-k16-stale-good-after-broker-stall` | A listed known issue: 10 old readings | Nearly, with a stall of 2 s for 4 s: `test_known_issue_no_reading_that_a_stalled_broker_held_says_good` |
+| `known-k16-stale-good-after-broker-stall` | A listed known issue: 10 old readings | Nearly, with a stall of 2 s for 4 s: `test_no_reading_that_a_stalled_broker_held_says_good` |
 | `K11a-over-rate-unheard` | A listed limit: 163 misses, where it first had 173 | Yes: `Budgets.LimitASensorOverItsRate*` |
 | `K11c-late-controller-window` | A limit in the promises: 34 misses, as at first | Yes: `Budgets.LimitAControllerThatStalls*` |
 | `page-splits-dead-repeater-into-alarms` | Twice there was one alarm, but it blamed a sound sensor. Its reason suspects the repeater. That fits [the limit](bugs/page-splits-dead-repeater-into-alarms.md) where the others go through that sensor; their paths were not checked | Partly. `Observers.LimitTheOnlyDeviceBehind*` has no devices behind the one that is blamed |

@@ -64,8 +64,8 @@ TEST_F(Probes, OnARouteThatHasBecomeAboutAQuarterSecondLongerDoSoToo) {
 TEST_F(Probes, OfABrokerWhoseBacklogDroppingKeepsShortNeverRaiseTheAllowance) {
     EXPECT_GT(run(5s, {.work = 12ms}), 0);
     const Duration at_first = longest_wait;
-    // A probe finds the stall within `most_lag` + `probe_gap`, and the backlog meanwhile grows by a fifth of that.
-    EXPECT_LE(at_first, BrokerLag::most_lag + (BrokerLag::most_lag + BrokerLag::probe_gap) / 5 + 12ms);
+    // A probe finds the stall within about `most_lag`, and the backlog meanwhile grows by a fifth of that.
+    EXPECT_LE(at_first, 322ms);
     EXPECT_GT(run(100s, {.work = 12ms}), 0);
     EXPECT_LE(longest_wait, at_first + 12ms);
 }

@@ -174,5 +174,16 @@ TEST(MqttPublisher, DatesAReadingByTheClockAsItIsNow) {
     EXPECT_THAT(last.text, testing::HasSubstr("\"sampled_ms\":4960,"));
 }
 
+TEST(MqttPublisher, SaysWhenAReadingThatWaitsTurnsStale) {
+    OneValve port;
+    MqttMessage last;
+    MqttPublisher publisher(
+        port, "p", [&](const MqttMessage& message) { last = message; }, [] { return UtcTime{5s}; }, [] { return ""; });
+    port.deliver({.flow = valve, .handed_over = port.now(), .sent_after = port.now() - 40ms});
+    const MqttMessage::Lapse lapse = last.lapse.value();
+    EXPECT_EQ(lapse.after, 270ms);
+    EXPECT_THAT(lapse.text(), testing::HasSubstr(R"("quality":"stale","sampled_ms":4960,"valid_until_ms":5270,)"));
+}
+
 }  // namespace
 }  // namespace punctual::bridge

@@ -111,7 +111,7 @@ TEST(BrokerLag, IsAStallOnceAProbeIsOverdueByMoreThanTheRoundTrip) {
     const auto at = [](Duration time) { return net::MachineTime{time}; };
     BrokerLag lag;
     lag.on_probe(1, at(0ms));
-    EXPECT_FALSE(lag.wants_probe(at(49ms)));
+    EXPECT_FALSE(lag.wants_probe(at(9ms)));
     lag.on_answer(1, at(200ms));
     EXPECT_FALSE(lag.stalled(at(1s)));
     lag.on_probe(2, at(1s));

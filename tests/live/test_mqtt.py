@@ -3,10 +3,12 @@ import itertools
 import json
 import os
 import re
+import select
 import shutil
 import signal
 import socket
 import subprocess
+import threading
 import time
 from pathlib import Path
 from typing import Any
@@ -208,7 +210,7 @@ class Mqtt(LiveTest):
         # The next message after the stall takes a probe along, so it may go a period later, and then 300 ms more.
         self.assertEqual([time_ms for time_ms in old if stopped_ms + 500 < time_ms < resumed_ms - 500], [])
 
-    def test_known_issue_no_reading_that_a_stalled_broker_held_says_good(self) -> None:
+    def test_no_reading_that_a_stalled_broker_held_says_good(self) -> None:
         broker = self.start_broker()
         self.start("mqtt", "--broker", self.port)
         subscriber = self.start("-h", "127.0.0.1", "-p", self.port, "-t", "punctual/readings/+",
@@ -226,7 +228,39 @@ class Mqtt(LiveTest):
         held = itertools.takewhile(lambda reading: reading["sampled_ms"] < resumed_ms, good)
         into_the_stall_ms = [float(old["sampled_ms"]) - stopped_ms for old in held
                              if stopped_ms < old["sampled_ms"] < old["valid_until_ms"] < resumed_ms]
-        expect_known_issue(into_the_stall_ms, right=equal_to([]), at_worst=lambda times: max(times) < 1000)
+        self.assertEqual(into_the_stall_ms, [])
+
+    def test_known_issue_readings_on_their_way_as_a_stall_begins_say_good(self) -> None:
+        self.start_broker()
+        listener = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        subscriber = self.start("-h", "127.0.0.1", "-p", self.port, "-t", "punctual/readings/+",
+                                program=Path("mosquitto_sub"))
+        self.start("mqtt", "--broker", str(listener.getsockname()[1]))
+        listener.settimeout(60)
+        bridge = self.enterContext(listener.accept()[0])
+        broker = self.enterContext(socket.create_connection(("127.0.0.1", int(self.port))))
+        stalls_ms: list[float] = []
+        done = threading.Event()
+
+        def pass_on() -> None:
+            """The way to the broker stalls once, with the first good reading on it."""
+            while not done.is_set():
+                for source in select.select([bridge, broker], [], [], 0.1)[0]:
+                    data = source.recv(65536)
+                    if b'"good"' in data and not stalls_ms:
+                        stalls_ms.append(1000 * time.time())
+                        time.sleep(2)
+                    (broker if source is bridge else bridge).sendall(data)
+
+        thread = threading.Thread(target=pass_on)
+        thread.start()
+        self.addCleanup(thread.join)
+        self.addCleanup(done.set)
+        assert subscriber.stdout
+        good = (reading["sampled_ms"] for reading in map(json.loads, subscriber.stdout) if reading["quality"] == "good")
+        old = itertools.takewhile(lambda sampled_ms: sampled_ms < stalls_ms[0] + 1000, good)
+        into_the_stall_ms = [sampled_ms - stalls_ms[0] for sampled_ms in old]
+        expect_known_issue(into_the_stall_ms, right=equal_to([]), at_worst=lambda times: max(times) < 0)
 
     def test_a_revoked_bridge_goes_offline_and_says_why(self) -> None:
         self.start_broker()

@@ -25,7 +25,8 @@ constexpr Duration patience = 5s;
 /// For each of the broker's addresses. TCP sends a lost request again after 1 s.
 constexpr Duration address_limit = 2s;
 constexpr Duration retry_delay = 500ms;
-constexpr int turn_ms = 100;
+constexpr int turn_ms = BrokerLag::probe_gap / 1ms;
+constexpr Duration longest_flush = 1s;
 /// A broker answers an UNSUBSCRIBE in its turn, and it changes nothing. libmosquitto offers no ping.
 constexpr const char* probe_topic = "punctual-probe";
 // The broker's alerts, as OpenSSL words them. TLS 1.2 has none for a missing certificate.
@@ -229,6 +230,8 @@ int MqttLink::take_turn() {
     const int result = mosquitto_loop(client_.get(), turn_ms, 1);
     // After a reset in a TLS handshake it returns at once, until the keep-alive is over.
     if (!connected_) std::this_thread::sleep_for(5ms);
+    const std::scoped_lock lock(outbox_mutex_);
+    probe();
     return result;
 }
 
@@ -239,8 +242,8 @@ void MqttLink::set_callbacks() {
         link.waiting_ = 0;
         link.certificate_error_ = X509_V_OK;
         link.tls_refusal_ = nullptr;
-        const std::scoped_lock lock(link.lag_mutex_);
-        link.lag_ = {};
+        const std::scoped_lock lock(link.outbox_mutex_);
+        link.dropped_ += std::exchange(link.outbox_, {}).size();
         link.connected_ = reason == 0;
         link.answer_ = reason;
     });
@@ -252,8 +255,8 @@ void MqttLink::set_callbacks() {
     });
     mosquitto_unsubscribe_callback_set(client_.get(), [](mosquitto* /*client*/, void* owner, int message) {
         MqttLink& link = *static_cast<MqttLink*>(owner);
-        const std::scoped_lock lock(link.lag_mutex_);
-        link.lag_.on_answer(message, net::machine_now());
+        const std::scoped_lock lock(link.outbox_mutex_);
+        link.send(link.outbox_.on_answer(message, net::machine_now()));
     });
     // Its errors say only that the check failed, and it frees the session that knows why before it returns.
     mosquitto_log_callback_set(client_.get(), [](mosquitto* client, void* owner, int level, const char* text) {
@@ -266,33 +269,45 @@ void MqttLink::set_callbacks() {
     });
 }
 
-bool MqttLink::keeps_up() {
-    const std::scoped_lock lock(lag_mutex_);
+void MqttLink::probe() {
     const net::MachineTime now = net::machine_now();
     int id = 0;
-    if (lag_.wants_probe(now) && mosquitto_unsubscribe(client_.get(), &id, probe_topic) == MOSQ_ERR_SUCCESS) {
-        lag_.on_probe(id, now);
-    }
-    return !lag_.stalled(now);
+    if (connected_ && outbox_.wants_probe(now) &&
+        mosquitto_unsubscribe(client_.get(), &id, probe_topic) == MOSQ_ERR_SUCCESS)
+        outbox_.on_probe(id, now);
 }
 
 void MqttLink::publish(const MqttMessage& message) {
-    if (!connected_ || waiting_ >= most_waiting || !(keeps_up() || message.may_wait)) {
-        too_large_ = false;
-        ++dropped_;
-        return;
+    const std::scoped_lock lock(outbox_mutex_);
+    const bool has_room = waiting_ + static_cast<std::int64_t>(outbox_.size()) < most_waiting;
+    if (!connected_ || !has_room || !outbox_.add(message, net::machine_now())) send({.dropped = 1});
+    probe();
+}
+
+void MqttLink::flush() {
+    const net::MachineTime limit = net::machine_now() + longest_flush;
+    for (;; std::this_thread::sleep_for(BrokerLag::probe_gap)) {
+        const std::scoped_lock lock(outbox_mutex_);
+        if (!connected_ || outbox_.size() == 0 || net::machine_now() >= limit) return send(outbox_.give_up());
     }
-    mosquitto_property* properties = nullptr;
-    if (message.life) {
-        mosquitto_property_add_int32(&properties, MQTT_PROP_MESSAGE_EXPIRY_INTERVAL, message.life->count());
+}
+
+void MqttLink::send(const Outbox::Released& released) {
+    if (released.dropped > 0) too_large_ = false;
+    dropped_ += released.dropped;
+    for (const MqttMessage& message : released.messages) {
+        mosquitto_property* properties = nullptr;
+        if (message.life) {
+            mosquitto_property_add_int32(&properties, MQTT_PROP_MESSAGE_EXPIRY_INTERVAL, message.life->count());
+        }
+        const int result = mosquitto_publish_v5(client_.get(), nullptr, message.topic.c_str(), size_of(message),
+                                                message.text.data(), 0, message.retained, properties);
+        const bool queued = result == MOSQ_ERR_SUCCESS;
+        if (!queued) too_large_ = result == MOSQ_ERR_OVERSIZE_PACKET;
+        mosquitto_property_free_all(&properties);
+        waiting_ += queued ? 1 : 0;
+        ++(queued ? sent_ : dropped_);
     }
-    const int result = mosquitto_publish_v5(client_.get(), nullptr, message.topic.c_str(), size_of(message),
-                                            message.text.data(), 0, message.retained, properties);
-    const bool queued = result == MOSQ_ERR_SUCCESS;
-    if (!queued) too_large_ = result == MOSQ_ERR_OVERSIZE_PACKET;
-    mosquitto_property_free_all(&properties);
-    waiting_ += queued ? 1 : 0;
-    ++(queued ? sent_ : dropped_);
 }
 
 }  // namespace punctual::bridge

@@ -9,7 +9,7 @@
 #include <string>
 #include <thread>
 
-#include "punctual/bridge/broker_lag.hpp"
+#include "punctual/bridge/outbox.hpp"
 #include "punctual/core/time.hpp"
 #include "punctual/net/endpoint.hpp"
 
@@ -17,16 +17,6 @@ struct mosquitto;
 struct ssl_ctx_st;
 
 namespace punctual::bridge {
-
-struct MqttMessage {
-    std::string topic;
-    std::string text;
-    bool retained = false;
-    /// The broker discards the message after this long, and a retained one too.
-    std::optional<std::chrono::seconds> life;
-    /// It tells of a change, and so is worth having late. Others are dropped while the broker lags.
-    bool may_wait = false;
-};
 
 struct BrokerSettings {
     net::Endpoint broker;
@@ -55,6 +45,8 @@ public:
 
     /// At most once. Nothing is kept while the link is down, as it would be out of date when it is up again.
     void publish(const MqttMessage& message);
+    /// For a planned exit. Waits a moment for the broker to take what has been published.
+    void flush();
     /// What is wrong with the broker, if messages are being dropped.
     [[nodiscard]] std::string trouble() const;
     /// Queued for the broker, which may discard them without a word.
@@ -68,7 +60,9 @@ private:
     /// Returns why no broker was reached, or nothing once one has accepted.
     std::optional<std::string> connect_first();
     [[nodiscard]] std::string objection() const;
-    [[nodiscard]] bool keeps_up();
+    /// These two need `outbox_mutex_`.
+    void probe();
+    void send(const Outbox::Released& released);
     void keep_up(const std::stop_token& stop);
     int take_turn();
 
@@ -80,11 +74,11 @@ private:
     std::atomic<std::int64_t> waiting_ = 0;
     std::atomic<long> certificate_error_ = 0;  ///< OpenSSL's, since the last connection that was accepted.
     std::atomic<const char*> tls_refusal_ = nullptr;
-    std::mutex lag_mutex_;
-    BrokerLag lag_;
-    std::uint64_t sent_ = 0;
-    std::uint64_t dropped_ = 0;
-    bool too_large_ = false;  ///< Of the last message that was dropped.
+    std::mutex outbox_mutex_;
+    Outbox outbox_;
+    std::atomic<std::uint64_t> sent_ = 0;
+    std::atomic<std::uint64_t> dropped_ = 0;
+    std::atomic<bool> too_large_ = false;  ///< Of the last message that was dropped.
     std::jthread thread_;
 };
 

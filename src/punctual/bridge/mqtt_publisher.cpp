@@ -21,6 +21,12 @@ std::int64_t unix_ms(UtcTime time) {
 
 std::string text_of(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
 
+std::string as_stale(const std::string& reading) {
+    Json json = Json::parse(reading);
+    json["quality"] = name(Quality::stale);
+    return text_of(json);
+}
+
 MqttMessage bridge_message(const std::string& prefix, bool online) {
     return {prefix + "/bridge", text_of({{"online", online}}), true};
 }
@@ -75,8 +81,10 @@ void MqttPublisher::on_reading(const Reading& reading) {
               {"payload", fmt::format("{:02x}", fmt::join(reading.payload, ""))}};
     add_values(json, tag->format, values);
     // Brokers count whole seconds, and one might end the moment that the message comes.
-    publish_({prefix_ + "/readings/" + tag->level, text_of(json), false,
-              std::chrono::ceil<std::chrono::seconds>(life) + 1s});
+    MqttMessage message{prefix_ + "/readings/" + tag->level, text_of(json), false,
+                        std::chrono::ceil<std::chrono::seconds>(life) + 1s};
+    message.lapse = {reading.sent_after + life - port_.now(), std::bind_front(as_stale, message.text)};
+    publish_(message);
 }
 
 void MqttPublisher::on_status(const FlowStatus& status) { publish_status(status, true); }

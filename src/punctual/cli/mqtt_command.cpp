@@ -50,6 +50,7 @@ public:
                                    to_string(settings_.broker)));
         loop.run();
         publisher.withdraw();
+        link.flush();
         host::log_line(
             fmt::format("{} messages sent to the broker, which does not say what it passes on; {} dropped before that",
                         link.sent(), link.dropped()));
