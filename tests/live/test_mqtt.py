@@ -257,7 +257,7 @@ class Mqtt(LiveTest):
         self.addCleanup(thread.join)
         self.addCleanup(done.set)
         assert subscriber.stdout
-        good = (reading["sampled_ms"] for reading in map(json.loads, subscriber.stdout) if reading["quality"] == "good")
+        good = (float(each["sampled_ms"]) for each in map(json.loads, subscriber.stdout) if each["quality"] == "good")
         old = itertools.takewhile(lambda sampled_ms: sampled_ms < stalls_ms[0] + 1000, good)
         into_the_stall_ms = [sampled_ms - stalls_ms[0] for sampled_ms in old]
         expect_known_issue(into_the_stall_ms, right=equal_to([]), at_worst=lambda times: max(times) < 0)
