@@ -4,6 +4,20 @@
 
 **Showed:** the original took the copy's keys, or called its own authority retired.
 **Cause:** the records outside the folder went by the plant's id alone, so the original passed for a restored backup.
-**Fix:** a copy with a file named `drill` writes no record outside itself. The first fix guessed instead, and took any younger folder for a rehearsal. But a plant that has moved and gone back leaves the same files, so that [revived retired keys](older-folder-forgets-revocation.md), and a restore still took the rehearsal's.
-**Cost:** the operator must say so. Otherwise the original takes the copy's keys, and says that it does: `AfterARehearsal.KnownIssue*`.
-**Test:** `test_a_renewal_on_a_copy_leaves_the_original_its_keys`, `AfterARehearsal.*` and `RestoredState.AtAnotherPathCatchesUpToo`.
+**Fix:** a copy that is not declared can't renew while its original is in place. A record outside has the original's path, and `renew` asks for the operator's word: a file named `drill` in the copy, or the original renamed or deleted.
+A drill writes no record outside itself, and no copy beside its original passes on `apply`'s refusals. A copy that reaches the original's own gateways is not asked, since its renewal is real.
+
+A rehearsal and a plant that has moved and gone back leave the same files, so every guess was wrong for one of them.
+
+| design | verdict |
+|---|---|
+| Take any younger folder for a rehearsal | Undone. It [revived retired keys](older-folder-forgets-revocation.md), and a restore still took the rehearsal's |
+| Take any folder without `drill` for the plant | Undone. Nobody who comes from 0.3.0 knows of that file |
+| Ask when the original comes back | The real plant would not start, perhaps with nobody there |
+| Ask before the copy renews (kept) | Nothing has changed yet, and somebody is at the keyboard |
+
+**Left:** 0.3.0 recorded no original, so a copy on which the upgrade is tried can't know of one. There alone, the older folder wins: it sets the copy's renewals aside, and says how to get them back.
+That is wrong for a plant that moved under 0.3.0, renewed, and goes back to the folder that it left. It then has its retired keys, as it would under 0.3.0.
+Revocations and numbers count from every copy that is no drill, also as under 0.3.0, and `credential --revoke` says so.
+**Cost:** a plant that has moved by a copy must rename or delete the old folder before its next renewal.
+**Test:** `test_copied_state.py`, `AfterARehearsal.*`, `CopiedState.*` and `RestoredState.AtAnotherPathCatchesUpToo`.

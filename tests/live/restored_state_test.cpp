@@ -11,6 +11,7 @@
 #include "punctual/live/provisioning/gateway_setup.hpp"
 #include "punctual/live/provisioning/held_back.hpp"
 #include "punctual/live/provisioning/key_files.hpp"
+#include "punctual/live/provisioning/original.hpp"
 #include "punctual/live/provisioning/plant_numbers.hpp"
 #include "punctual/live/provisioning/provision.hpp"
 #include "punctual/live/provisioning/renewal_record.hpp"
@@ -100,16 +101,20 @@ protected:
         fs::copy(state.root, scratch.path() / name, fs::copy_options::recursive);
         state.root = scratch.path() / name;
     }
-    void change_a_copy(bool is_drill) {
+    enum class Use { drill, plant };
+    void change_a_copy(Use use) {
         const StateFolder original = state;
         copy_to("copy");
-        if (is_drill) net::write_private_file(state.root / "drill", "");
+        if (use == Use::drill) net::write_private_file(state.root / "drill", "");
+        if (use == Use::plant) fs::rename(original.root, scratch.path() / "left");
+        refuse_undeclared_copy(state);
         add_valve("PV-202");
         revoke_client(state, "dcs");
         keep_revoked_copy(state);
         record_keys(state, PlantKeys{}.with_new_hop_key());
         note_ungranted(state, {.channels = true});
         expect_changed(true);
+        if (use == Use::plant) fs::rename(scratch.path() / "left", original.root);
         state = original;
     }
     void expect_changed(bool changed) const {
@@ -124,7 +129,7 @@ protected:
 using AfterARehearsal = CopiedState;
 
 TEST_F(AfterARehearsal, TheOriginalTakesNothingFromItEvenIfItIsThenRestoredOrMoved) {
-    change_a_copy(true);
+    change_a_copy(Use::drill);
     expect_changed(false);
     restore();
     expect_changed(false);
@@ -133,22 +138,37 @@ TEST_F(AfterARehearsal, TheOriginalTakesNothingFromItEvenIfItIsThenRestoredOrMov
 }
 
 TEST_F(AfterARehearsal, ABackupTakesNothingFromItThoughTheOriginalHasNotBeenUsedSince) {
-    change_a_copy(true);
+    change_a_copy(Use::drill);
     restore();
     expect_changed(false);
 }
 
-// It leaves the same files as the plant of the next test.
-TEST_F(AfterARehearsal, KnownIssueThatIsNotDeclaredTheOriginalTakesItsKeys) {
-    change_a_copy(false);
-    recall_renewals(state);
-    expect_known_issue(StateKeys(state).renewed.version > 0, {.right = false, .at_worst = true});
+TEST_F(AfterARehearsal, ThatIsNotDeclaredTheOriginalHasItsOwnKeysAndRefusals) {
+    const StateFolder original = state;
+    copy_to("copy");
+    addresses.gateways = {{"GW-1", {.port = 5}}, {"GW-2", {.port = 6}}, {"GW-3", {.port = 7}}};
+    again();
+    note_ungranted(state, {.channels = true});
+    EXPECT_THAT([&] { refuse_undeclared_copy(state); }, ThrowsMessage<BadInput>(HasSubstr(original.root.string())));
+    state = original;
+    EXPECT_NO_THROW(refuse_undeclared_copy(state));
+    expect_changed(false);
 }
 
 TEST_F(CopiedState, ThatWasTheRealPlantPassesItsChangesToTheOriginal) {
     expect_changed(false);
-    change_a_copy(false);
+    change_a_copy(Use::plant);
     expect_changed(true);
+}
+
+// It leaves the same files as a rehearsal of the upgrade.
+TEST_F(CopiedState, KnownIssueThatThePlantMovedToUnderAnEarlierReleaseLeavesTheOriginalItsRetiredKeys) {
+    fs::remove_all(state_home().value() / "originals");
+    // A file system's clock is coarse.
+    std::this_thread::sleep_for(20ms);
+    change_a_copy(Use::plant);
+    recall_renewals(state);
+    expect_known_issue(StateKeys(state).renewed.version == 0, {.right = false, .at_worst = true});
 }
 
 TEST_F(RestoredState, KnowsWhatApplyHasRefusedSinceUntilTheOperatorDeletesThat) {

@@ -1,6 +1,7 @@
 """Neither a state folder nor a copy of one is trusted over the plant."""
 import os
 import shutil
+import subprocess
 from pathlib import Path
 from unittest import mock
 
@@ -12,19 +13,55 @@ class CopiedState(SpreadTest):
     def device_file(self) -> bytes:
         return (self.state / "devices/PT-1.device").read_bytes()
 
+    def run_a_copy(self, is_drill: bool = False) -> tuple[Path, subprocess.Popen[str]]:
+        copy = shutil.copytree(self.state, self.scratch / "copy", ignore=shutil.ignore_patterns("*.sock"))
+        if is_drill:
+            (copy / "drill").touch()
+        run = self.start("run", self.plant, "--state", copy)
+        eventually(lambda: self.readings("--state", copy))
+        return copy, run
+
     def test_a_renewal_on_a_copy_leaves_the_original_its_keys(self) -> None:
         self.finish(self.run_plant(), interrupt=True)
         own = self.device_file()
-        copy = shutil.copytree(self.state, self.scratch / "copy", ignore=shutil.ignore_patterns("*.sock"))
-        (copy / "drill").touch()
-        rehearsal = self.start("run", self.plant, "--state", copy)
-        eventually(lambda: self.readings("--state", copy))
+        copy, rehearsal = self.run_a_copy(is_drill=True)
         self.punctual("renew", "plant-key", "--state", copy)
         self.punctual("renew", "authority", "--state", copy)
         self.finish(rehearsal, interrupt=True)
         self.run_plant()
         eventually(self.readings)
         self.assertEqual(self.device_file(), own)
+
+    def test_a_copy_beside_its_original_renews_once_the_plant_has_moved_there(self) -> None:
+        self.finish(self.run_plant(), interrupt=True)
+        copy, run = self.run_a_copy()
+        for what in ("plant-key", "authority"):
+            self.assertIn(str(copy / "drill"), self.punctual("renew", what, "--state", copy, status=2))
+        left = self.state.rename(self.scratch / "left")
+        self.punctual("renew", "plant-key", "--state", copy)
+        self.finish(run, interrupt=True)
+        left.rename(self.state)
+        self.run_plant()
+        eventually(self.readings)
+        self.assertEqual(self.device_file(), (copy / "devices/PT-1.device").read_bytes())
+
+    def test_a_rehearsal_of_the_upgrade_leaves_the_original_its_keys(self) -> None:
+        self.finish(self.run_plant(), interrupt=True)
+        own = self.device_file()
+        # Releases up to 0.3.0 kept no such record.
+        shutil.rmtree(self.scratch / "home/punctual/originals", ignore_errors=True)
+        copy, rehearsal = self.run_a_copy()
+        self.punctual("renew", "plant-key", "--state", copy)
+        self.punctual("renew", "authority", "--state", copy)
+        self.finish(rehearsal, interrupt=True)
+        shutil.rmtree(copy)
+        self.run_plant()
+        eventually(self.readings)
+        self.assertEqual(self.device_file(), own)
+
+    def test_a_copy_that_reaches_the_plants_own_gateways_renews_them(self) -> None:
+        self.spread()
+        self.punctual("renew", "hop-key", "--state", shutil.copytree(self.state, self.scratch / "copy"))
 
     def test_a_backup_from_before_a_renewal_issues_a_valid_credential(self) -> None:
         library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))

@@ -4,6 +4,7 @@
 #include "punctual/cli/live_options.hpp"
 #include "punctual/live/provisioning/certificates_end.hpp"
 #include "punctual/live/provisioning/consult.hpp"
+#include "punctual/live/provisioning/original.hpp"
 #include "punctual/live/provisioning/provision.hpp"
 #include "punctual/live/provisioning/revoked_list.hpp"
 
@@ -40,6 +41,13 @@ private:
     static ExitStatus revoke(const live::StateFolder& state, const std::string& name) {
         const bool known = live::revoke_client(state, name);
         live::keep_revoked_copy(state);
+        if (const auto original = live::find_original(state)) {
+            fmt::print(stderr,
+                       "This counts in {} too. If it is a rehearsal, take the name out of {} now, and make the empty "
+                       "file {}.\n",
+                       original->root.string(), live::outside_copy(state, "revoked", ".txt").value().string(),
+                       (state.root / live::drill_file).string());
+        }
         const live::Confirmations gateways = live::spread_revoked(state);
         if (!gateways.by_majority) {
             fmt::print(

@@ -2,6 +2,7 @@
 
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/live_options.hpp"
+#include "punctual/live/provisioning/original.hpp"
 #include "punctual/live/provisioning/provision.hpp"
 #include "punctual/renewal/certificates.hpp"
 #include "punctual/renewal/keys.hpp"
@@ -29,6 +30,7 @@ public:
         if (stolen_ && what != "authority") throw BadInput("--stolen is for `punctual renew authority`");
         const live::StateFolder state = plant_.state();
         live::require_provisioned(state);
+        if (!what.empty() && what != "certificates") live::refuse_undeclared_copy(state);
         const net::Descriptor lock = live::lock_for_change(state);
         renewal::GatewayPoll gateways(state, from_seconds(watch_s_));
         renewal::Certificates certificates(state, gateways, scaled(24h, days_));

@@ -4,13 +4,12 @@
 
 #include "punctual/host/log_line.hpp"
 #include "punctual/live/provisioning/generations.hpp"
+#include "punctual/live/provisioning/original.hpp"
 
 namespace punctual::live {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr std::string_view notes_kind = "notes";
 
 std::uint64_t last_generation(const Path& record) {
     const auto files = generations_of(record);
@@ -31,10 +30,14 @@ void set_text(const Path& file, const std::string& text) {
 }  // namespace
 
 std::optional<Path> record_to_write(const StateFolder& state, std::string_view kind, std::string_view extension) {
-    return fs::exists(state.root / drill_file) ? std::nullopt : outside_copy(state, kind, extension);
+    // What `apply` found on a copy says nothing of the original. Its revocations and numbers are safer kept.
+    const bool is_copy = find_original(state).has_value();
+    if (fs::exists(state.root / drill_file) || (is_copy && kind == notes_kind)) return std::nullopt;
+    return outside_copy(state, kind, extension);
 }
 
 std::optional<Path> record_to_read(const StateFolder& state, std::string_view kind, std::string_view extension) {
+    find_original(state);  // This may set aside the records of a rehearsal.
     const std::optional<Path> record = outside_copy(state, kind, extension);
     std::error_code unreadable;
     return record && fs::exists(*record, unreadable) ? record : std::nullopt;

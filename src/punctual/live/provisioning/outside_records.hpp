@@ -3,7 +3,8 @@
 #include "punctual/live/provisioning/state_folder.hpp"
 
 // A state folder's changes are recorded under `state_home`, so that a backup of it can catch up, at any path. A copy
-// that the operator has marked as a drill reads those records, and adds nothing to them.
+// that the operator has marked as a drill reads those records, and adds nothing to them. See original.hpp for the
+// copies that are not marked.
 namespace punctual::live {
 
 /// The `outside_copy` to write to. A drill has none.

@@ -7,6 +7,7 @@
 #include "punctual/host/setup_file.hpp"
 #include "punctual/live/provisioning/generations.hpp"
 #include "punctual/live/provisioning/key_files.hpp"
+#include "punctual/live/provisioning/original.hpp"
 #include "punctual/live/provisioning/outside_records.hpp"
 #include "punctual/net/credential.hpp"
 #include "punctual/wire/renewal.hpp"
@@ -14,7 +15,6 @@
 namespace punctual::live {
 namespace {
 
-constexpr std::string_view record_kind = "renewals";
 constexpr std::string_view sealed_record = "sealed.keys";
 
 struct SealedKeys {
@@ -54,7 +54,7 @@ private:
 };
 
 void update_copy(const StateFolder& state, const auto& write) {
-    const auto folder = record_to_write(state, record_kind, "");
+    const auto folder = record_to_write(state, renewals_kind, "");
     if (!folder) return;
     try {
         net::make_private_folder(*folder);
@@ -105,7 +105,7 @@ void record_oldest_authority(const StateFolder& state, std::uint32_t generation)
 
 void recall_renewals(const StateFolder& state) {
     if (!exists(state.authority()) || !exists(state.plant_key())) return;
-    if (const auto record = record_to_read(state, record_kind, "")) {
+    if (const auto record = record_to_read(state, renewals_kind, "")) {
         const Path& folder = *record;
         refuse_retired(folder, state.authority(),
                        fmt::format("restore a backup from after the last `punctual renew authority`. If that was only "
