@@ -17,8 +17,9 @@ struct Start : testing::Test {
         const auto ask = [this](Address gateway, wire::OnLastArrivals answer) {
             return asked.emplace(gateway, std::move(answer)).second;
         };
-        return std::make_unique<LastValues>(plant, into, with_valves, ask,
-                                            [this] { return plant.date() + plant.clock_error; });
+        return std::make_unique<LastValues>(plant, into, with_valves, ask, [this](Instant since) {
+            return std::min(plant.date() - (plant.time - since) + plant.clock_error, set_back_to);
+        });
     }
     void start() {
         last_values = search(image);
@@ -40,6 +41,7 @@ struct Start : testing::Test {
 
     ModbusPlant plant;
     ProcessImage image{plant};
+    UtcTime set_back_to = UtcTime::max();  ///< If the gateways tell of such a step.
     std::map<Address, wire::OnLastArrivals> asked;
     std::unique_ptr<LastValues> last_values;
 };
@@ -82,6 +84,17 @@ TEST_P(StartAfterAStep, OfTheGatewaysClocksGivesAValueItsTrueAge) {
     plant.deliver(meter, {1, 0});
     plant.answer_queries();
     EXPECT_THAT(sample(), FieldsAre(ElementsAre(2), Quality::stale, 1min));
+}
+
+TEST_F(Start, FindsTheLastRowThoughPagesOfEarlierOnesHaveLaterDates) {
+    for (int i = 1500; i > 0; --i) plant.store(pressure, {1}, i * 10ms);
+    plant.clock_step = -2min;
+    set_back_to = plant.date();
+    plant.store(pressure, {2}, 0s);
+    plant.time += 4s;
+    plant.last_arrivals.clear();
+    start();
+    EXPECT_THAT(sample().numbers, ElementsAre(2));
 }
 
 TEST_F(Start, GivesNoAgeToARowThatNoGatewayRemembers) {

@@ -370,6 +370,18 @@ TEST(Notes, AreDatedByTheGatewayThatTheControllerAgreesWithIfTwoClocksAreTied) {
     EXPECT_LE(abs(seat.controller.history_date() - today()), 500ms);
 }
 
+TEST(History, FromAnInstantBeginsWhereTheClocksWereSetBackToWhileEarlierRowsAreInReach) {
+    Bench bench;
+    Seat& seat = bench.add({valve});
+    bench.run_for(1s);
+    const UtcTime today = seat.controller.history_date();
+    bench.date_step = wire::DateStep{today, -2min};
+    bench.run_for(1s);
+    EXPECT_EQ(seat.controller.history_from(bench.now), today - 2min);
+    bench.run_for(2min);
+    EXPECT_GT(seat.controller.history_from(bench.now), today);
+}
+
 TEST(Notes, OfALongOutageKeepItsChangesAndSayWhichCommandsAreMissing) {
     Bench bench;
     Seat& seat = bench.add({valve});

@@ -72,7 +72,7 @@ void LastValues::on_memory(Address gateway, const wire::LastArrivals& memory) {
 }
 
 void LastValues::search_all() {
-    searched_from_ = date_of_start();
+    searched_from_ = date_(started_);
     waiting_.clear();
     std::vector<FlowSpec> flows;
     for (const FlowEntry& entry : port_.directory().flows) flows.push_back(entry.spec);
@@ -83,7 +83,7 @@ void LastValues::search_all() {
 
 void LastValues::poll() {
     // Searches that went by this machine's clock, before a gateway gave its own, may have ended with nothing.
-    if (searched_from_ > date_of_start() + reach / 2) search_all();
+    if (searched_from_ > date_(started_) + reach / 2) search_all();
     ask_gateways();
     while (running_ < most_running && !waiting_.empty() && waiting_.begin()->first <= port_.now() &&
            paid_until_ < port_.now() + most_credit) {
@@ -92,10 +92,11 @@ void LastValues::poll() {
     }
 }
 
-void LastValues::ask_history(const Search& search) {
+void LastValues::ask_history(Search search) {
+    if (!search.newest) search.from = date_(started_ - search.span);
     if (running_++ == 0) charged_to_ = port_.now();
     const HistoryQuery query{.flow = search.flow.id,
-                             .from = search.newest ? search.newest->at : date_of_start() - search.span,
+                             .from = search.from,
                              .from_serial = search.newest ? search.newest->serial + 1 : 0,
                              .limit = page_rows};
     port_.history(query, [this, search](const History& answer) {

@@ -17,9 +17,9 @@ public:
     /// How long a value may have been stale and still be found. Each silent flow costs the gateways a search so long.
     static constexpr Duration reach = 1h;
 
-    /// As `ControllerClient::ask_last_arrivals` and `history_date`.
+    /// As `ControllerClient::ask_last_arrivals` and `history_from`.
     using Ask = std::function<bool(Address gateway, wire::OnLastArrivals answer)>;
-    using Date = std::function<UtcTime()>;
+    using Date = std::function<UtcTime(Instant since)>;
 
     /// The port must stop before this does.
     LastValues(ControlPort& port, ProcessImage& image, bool with_valves, Ask ask, Date date);
@@ -45,6 +45,7 @@ private:
     struct Search {
         FlowSpec flow;
         Duration span{};                   ///< How far it looks back from the start.
+        UtcTime from;                      ///< The date that stands for that.
         std::optional<HistoryRow> newest;  ///< So far. The search goes on from there.
         std::optional<Payload> sound;      ///< The newest so far that is no fault.
         Duration pause = 1s;               ///< Before the next try, if history is incomplete. It doubles.
@@ -53,13 +54,12 @@ private:
     void ask_gateways();
     void on_memory(Address gateway, const wire::LastArrivals& memory);
     void search_all();
-    void ask_history(const Search& search);
+    void ask_history(Search search);
     void on_answer(Search search, const History& answer);
     void on_last_row(const HistoryRow& row);
     void restore(const Found& found);
     [[nodiscard]] bool is_wanted(FlowId flow) const;
     [[nodiscard]] bool has_present_meaning(const PastFormats& past, FlowId flow, const Payload& payload) const;
-    [[nodiscard]] UtcTime date_of_start() const { return date_() - (port_.now() - started_); }
 
     ControlPort& port_;
     ProcessImage& image_;

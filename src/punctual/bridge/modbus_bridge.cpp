@@ -37,7 +37,7 @@ ModbusBridge::ModbusBridge(net::Loop& loop, const client::Access& access, const 
     bank_.emplace(plant_, options, map_file ? layout_in(*map_file, plant_.directory(), options) : nullptr);
     last_values_.emplace(plant_, bank_->image(), options.allow_writes,
                          std::bind_front(&client::ControllerClient::ask_last_arrivals, &plant_),
-                         [this] { return plant_.history_date(); });
+                         std::bind_front(&client::ControllerClient::history_from, &plant_));
     upkeep_.emplace(loop, 250ms, [this] {
         bank_->release_idle_valves();
         last_values_->poll();

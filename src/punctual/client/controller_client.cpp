@@ -161,6 +161,8 @@ FlowSpec ControllerClient::spec(std::string_view name) const { return flow_named
 
 UtcTime ControllerClient::history_date() { return parts_->controller.history_date(); }
 
+UtcTime ControllerClient::history_from(Instant since) { return parts_->controller.history_from(since); }
+
 std::string ControllerClient::obstacle(const FlowSpec& wanted) const { return parts_->controller.obstacle(wanted); }
 
 void ControllerClient::missed(const Reading& reading) {

@@ -55,6 +55,8 @@ public:
     [[nodiscard]] FlowId flow(std::string_view name) const { return spec(name).id; }
     /// The gateways' time of day, by which history is dated. It is this machine's until one has given it.
     [[nodiscard]] UtcTime history_date();
+    /// See `Controller::history_from`.
+    [[nodiscard]] UtcTime history_from(Instant since);
     /// Sends a command that is issued now.
     CommandId send(FlowId flow, const Payload& payload) { return send(flow, payload, now()); }
     /// Why `propose` would leave this flow's <D, q> as it is. Empty if it would not.

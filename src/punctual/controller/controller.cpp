@@ -5,6 +5,7 @@
 #include <stdexcept>
 
 #include "punctual/controller/controller_logic.hpp"
+#include "punctual/controller/history/plant_date.hpp"
 #include "punctual/values/payload_format.hpp"
 
 // The driver's calls end by telling the listeners. The application's calls don't: they ask for a wake-up at once.
@@ -166,6 +167,10 @@ CommandId Controller::send(FlowId flow, const Payload& payload, Instant issued) 
 }
 
 UtcTime Controller::history_date() { return logic_->around.time_of_day(now()); }
+
+UtcTime Controller::history_from(Instant since) {
+    return control::lowest_date_since(logic_->around.gateways, logic_->around.time_of_day(since));
+}
 
 void Controller::history(const HistoryQuery& query, std::function<void(History)> done) {
     const Past& past = directory().past;

@@ -82,6 +82,9 @@ public:
     [[nodiscard]] std::string refusal() const;
     /// The date that a row would get now.
     [[nodiscard]] UtcTime history_date();
+    /// A query from this date on has the rows from `since` on, and with any row all later ones, though the gateways'
+    /// clocks have been set back.
+    [[nodiscard]] UtcTime history_from(Instant since);
     /// What it knows of the gateways' stores. Keep that where it outlasts the process, and give it to the next run
     /// before any link comes up.
     [[nodiscard]] wire::StoresSeen stores_seen() const;

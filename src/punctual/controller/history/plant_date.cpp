@@ -27,6 +27,16 @@ std::optional<UtcTime> present_date(const GatewayLinks& gateways, Instant now, U
     return std::max(date - link->date_error, std::min(assumed, latest));
 }
 
+UtcTime lowest_date_since(const GatewayLinks& gateways, UtcTime date) {
+    for (const GatewayLink& link : gateways.all()) {
+        for (const wire::DateStep& step : link.date_steps) {
+            if (step.from >= date && step.from + step.by < date)
+                return lowest_date_since(gateways, step.from + step.by);
+        }
+    }
+    return date;
+}
+
 std::optional<Duration> dates_differ_by(const GatewayLinks& gateways, Instant now) {
     const GatewayLink* link = dating(gateways, now);
     return link != nullptr ? std::optional(2 * link->date_error) : std::nullopt;
