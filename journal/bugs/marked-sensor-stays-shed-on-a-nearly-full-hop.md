@@ -12,6 +12,6 @@ The seed's run is the same until 108 s. From 110 s, 397 of the flow's 424 readin
 **Cost.** Such readings take air and queue room on a nearly full hop. In this seed the promised share of priority 1 goes from 0.7133 to 0.7128, and that of priority 2 from 0.2631 to 0.2785. The other two are unchanged, and so are the reports of the twelve other seeds of `SwarmTrials`.
 The 20 s is the length of the alarms by which [shedding](../mesh-shedding.md) was tuned. No other value was tried.
 
-**Left.** The flow still carries nothing for those 20 s. A heavier one stays shed, as does any on a hop that sheds flows which are not given up.
+**Left.** The flow still carries nothing for those 20 s. Any stays shed on a hop that sheds flows which are not given up. A heavier one [sends only some readings](heavy-marked-sensor-stays-shed.md).
 
 **Tests.** `GivenUpSensor.IsNotShedForEverIfItIsLight` fails without the fix. `GivenUpSensor.StaysShedWhileFlowsThatAreNotGivenUpAre` holds its limit.

@@ -154,12 +154,25 @@ protected:
         const FlowSpec flow{.period = period, .min_period = period, .deadline = 1s, .q = 0.9, .priority = 0};
         Source source(start, flow, 0, {carrier, key, flash, own_blocks, bursts, random, drops, start}, listener);
         source.on_grant(start, {flow.id, FlowState::degraded, true});
+        sent_after.clear();
+        Instant proved_at = start;
         for (int reading = 0; reading < readings; ++reading) {
+            const Instant now = start + reading * period;
+            if (source.wants_roll(now)) {
+                RollCall roll;
+                source.answer(now, roll);
+                roll.send(now);
+                last_silence = now - std::exchange(proved_at, now);
+            }
             carrier.last = {};
-            source.send(start + reading * period, Payload(flow.payload_bytes));
+            source.send(now, Payload(flow.payload_bytes));
+            if (carrier.last.kind == Kind::spare_reading) sent_after.push_back(reading * period);
         }
         return carrier.last.kind == Kind::spare_reading;
     }
+
+    std::vector<Duration> sent_after;  ///< When each reading went, from the start.
+    Duration last_silence{};           ///< Between the last two heartbeats.
 };
 
 TEST_F(GivenUpSensor, GoesOnSendingBesideALowerPriorityIfItIsSlow) {
@@ -178,9 +191,28 @@ TEST_F(GivenUpSensor, IsNotShedForEverIfItIsLight) {
     EXPECT_FALSE(sends(10ms, 25s / 10ms));
 }
 
+TEST_F(GivenUpSensor, TricklesAfterAWhileIfItIsHeavy) {
+    carrier.level = last_class * ranks_per_class - 1;
+    sends(10ms, 25s / 10ms);
+    ASSERT_GE(sent_after.size(), 3s / 90ms);
+    EXPECT_GE(sent_after.front(), 20s);
+    for (std::size_t next = 1; next < sent_after.size(); ++next)
+        EXPECT_EQ(sent_after[next] - sent_after[next - 1], 90ms);
+}
+
+TEST_F(GivenUpSensor, KeepsSayingThatItIsShedWhileItTrickles) {
+    carrier.level = last_class * ranks_per_class - 1;
+    sends(10ms, 19s / 10ms);
+    EXPECT_GE(last_silence, 5s);
+    sends(10ms, 30s / 10ms);
+    EXPECT_LT(last_silence, 2s);
+}
+
 TEST_F(GivenUpSensor, StaysShedWhileFlowsThatAreNotGivenUpAre) {
     carrier.level = rank_of({.priority = 3}, Tenure::single, false);
     EXPECT_FALSE(sends(50ms, 25s / 50ms));
+    sends(10ms, 25s / 10ms);
+    EXPECT_TRUE(sent_after.empty());
 }
 
 TEST_F(Proofs, TheFirstReportIsRepeatedOnceBeforeTheRoutineOnes) {

@@ -81,10 +81,12 @@ void Reporter::change(const FlowSpec& flow) {
     urgent_ = budget <= urgent_budget;
 }
 
+void Reporter::end_rest() { silence_ = std::min(silence_, longest_silence_); }
+
 void Reporter::on_verdict(Instant now, Verdict verdict) {
     if (verdict == Verdict::fits) {
         // That can wait for its next message, unless it has been resting.
-        silence_ = std::min(silence_, longest_silence_);
+        end_rest();
     } else if (verdict == Verdict::over_rate ||
                (verdict != Verdict::shed && now >= reported_at_ + verdict_report_gap)) {
         hurry(now);

@@ -40,6 +40,8 @@ public:
     void on_proof_sent(Instant now, Verdict verdict = Verdict::fits);
     /// The router's verdict has changed.
     void on_verdict(Instant now, Verdict verdict);
+    /// A shed flow's heartbeats are far apart. This brings the next one back to its usual time.
+    void end_rest();
     /// Reports state the meaning of the flow's readings, which a gateway needs to open them.
     void set_meaning(Instant now, Meaning meaning);
     /// A valve's reports state its watchdog, which comes from its own file and may not suit the row in force.

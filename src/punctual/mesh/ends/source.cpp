@@ -26,7 +26,8 @@ constexpr double most_booked_in_vain = 0.02;
 constexpr Duration trickling_gap = 90ms;
 /// A flow that waits for its budget is given up for minutes, and a hop that is nearly full never takes its rank back.
 /// So a light one that has been shed for this long sends again, unless flows that are not given up are shed too. Its
-/// readings still go last. A shorter time would bring such flows back in the middle of an alarm.
+/// readings still go last. A heavier one stays shed, but sends as many of its readings as a light, trickling one may.
+/// A shorter time would bring such flows back in the middle of an alarm.
 constexpr Duration longest_shed_as_spare = 20s;
 constexpr FlowRank last_rank_in_earnest = last_class * ranks_per_class - 1;
 /// Word of an admission may be slow to come. A flow that has not been given up by this time has passed its trial.
@@ -92,9 +93,22 @@ FlowRank Source::rank_for_shedding() const {
     return starved_ ? std::min(rank, last_rank_in_earnest) : rank;
 }
 
-void Source::review_starvation(Instant now) {
+void Source::review_starvation(Instant now, Offered offered) {
     shed_as_spare_since_ = is_spare() && verdict_ == Verdict::shed ? std::min(shed_as_spare_since_, now) : never;
     starved_ = is_spare() && (starved_ || shed_as_spare_since_ <= now - longest_shed_as_spare);
+    may_trickle_ = false;
+    if (!starved_ || verdict_ != Verdict::shed) return;
+    offered.rank = last_rank_in_earnest;
+    const std::optional<PathReport> in_earnest = context_.carrier.assess(now, flow_, offered);
+    may_trickle_ = in_earnest && in_earnest->verdict != Verdict::shed;
+}
+
+bool Source::lets_one_through(Instant now) {
+    if (!may_trickle_ || now < trickle_at_) return false;
+    trickle_at_ = now + std::max(trickling_gap, scaled(air_of(flow_.payload_bytes), 1 / most_for_a_trial_in_rank));
+    // Without its heartbeats, the controller would take these readings to mean that the flow is no longer shed.
+    reporter_.end_rest();
+    return true;
 }
 
 std::optional<PathReport> Source::assess(Instant now) {
@@ -102,10 +116,13 @@ std::optional<PathReport> Source::assess(Instant now) {
     if (lacks_serials_) return std::nullopt;
     if (now < assess_at_ && path_) return path_;
     assess_at_ = now + assess_gap;
-    path_ = context_.carrier.assess(
-        now, flow_,
-        Offered{std::max(gap_, now - offered_at_), is_spare(), takes_over(most_for_a_trial),
-                is_given_up() && takes_over(most_booked_in_vain), rank_for_shedding(), record_.is_proven(flow_.q)});
+    const Offered offered{.pace = std::max(gap_, now - offered_at_),
+                          .spare = is_spare(),
+                          .heavy = takes_over(most_for_a_trial),
+                          .thinned = is_given_up() && takes_over(most_booked_in_vain),
+                          .rank = rank_for_shedding(),
+                          .proven = record_.is_proven(flow_.q)};
+    path_ = context_.carrier.assess(now, flow_, offered);
     if (!path_) return path_;
     record_.on_path(now, *path_);
     // Without a radio no frame fails, so a way stays on the router's list.
@@ -115,7 +132,7 @@ std::optional<PathReport> Source::assess(Instant now) {
     path_->verdict = verdict_;
     record_.on_verdict(now, *path_, flow_.deadline);
     review_tenure(now);
-    review_starvation(now);
+    review_starvation(now, offered);
     if (verdict_ != before) reporter_.on_verdict(now, verdict_);
     return path_;
 }
@@ -153,7 +170,7 @@ void Source::send(Instant now, const Payload& payload) {
     steady_readings_ = path_ && verdict_ == Verdict::fits ? std::min(steady_readings_ + 1, readings_before_brief) : 0;
     const bool unmarked = grant_.state == FlowState::admitted || (verdict_ == Verdict::fits && !is_spare());
     path_&& unmarked ? record_.on_unmarked_reading() : record_.on_mark(now);
-    if (verdict_ == Verdict::shed) {
+    if (verdict_ == Verdict::shed && !lets_one_through(now)) {
         context_.drops.on_drop(flow_.id, DropReason::shed);
         return;
     }

@@ -52,7 +52,9 @@ private:
     void review_tenure(Instant now);
     /// The flow stops if its path has no room for this rank. Its messages may have a later one.
     [[nodiscard]] FlowRank rank_for_shedding() const;
-    void review_starvation(Instant now);
+    void review_starvation(Instant now, Offered offered);
+    /// Whether this reading is sent although the flow is shed.
+    bool lets_one_through(Instant now);
     std::optional<PathReport> assess(Instant now);
     void report(Instant now, const std::optional<PathReport>& path);
 
@@ -74,7 +76,9 @@ private:
     CleanRecord record_;
     Instant earnest_since_ = never;
     Instant shed_as_spare_since_ = never;
-    bool starved_ = false;  ///< It has been shed for too long since it was last given up.
+    Instant trickle_at_ = Instant::min();
+    bool starved_ = false;      ///< It has been shed for too long since it was last given up.
+    bool may_trickle_ = false;  ///< It is starved and still shed, but only flows that are given up are shed.
     bool established_ = false;
     Forecast forecast_;
     Verdict verdict_ = Verdict::fits;
