@@ -15,6 +15,6 @@ A valve whose watchdog changes reports three times in 2 s.
 
 The mark's cause is `over_rate`, whose cure is the same file. Clients of 0.3.0 would drop a status with a new cause.
 
-A tester found [three gaps](bugs/reported-watchdog-misleads.md) in the first version.
+A tester found three gaps ([one](bugs/killed-apply-keeps-faster-valve.md), [two](bugs/switched-off-valve-cannot-be-slowed.md), [three](bugs/restart-forgets-short-watchdog.md)) in the first version.
 
 **What is left.** For up to a minute after the gateway that heard the valve restarts, `apply` may not know the watchdog. It then goes by the row and by `--files-copied`, as it does for a valve that is off. If that was wrong, the valve is marked once it has tripped twice.

@@ -4,4 +4,5 @@
 
 **Cause:** the operator copies the `.device` file, and `renew` retires the old key seconds later. A power cut before write-back would leave the device an empty file, or its old one.
 **Fix:** a device syncs a file that has a former key, on a thread. A copied `credential.pem` is still the operator's to sync, as the manual says.
+**Cost:** One sync on each device in a renewal.
 **Test:** `test_a_device_syncs_the_copied_file_of_a_new_key`.

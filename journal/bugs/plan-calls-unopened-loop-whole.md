@@ -4,4 +4,5 @@
 
 **Cause:** that fix counted loops as it does flows, so that the two figures would agree.
 **Fix:** loops are counted as `sim` counts them again, and a line names the flows that were not tried.
+**Cost:** None: only the report changed.
 **Test:** `AgainstSim.test_a_flow_that_opens_later_plays_no_part`.
