@@ -1,9 +1,10 @@
 """Draws small plants, and flows to add to them that are refused or of the lowest priority."""
-import json
 import random
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
+
+from program import event_text
 
 COLUMNS = "flow,device,direction,period_ms,min_period_ms,deadline_ms,q,priority,payload_bytes"
 OPENS_S, ENDS_S = 40, 100
@@ -34,9 +35,7 @@ class Plant:
         (folder / "flows.csv").write_text("\n".join([COLUMNS, *(f"{name},{row}" for name, row in rows.items()), ""]))
         events = self.events or ([{"type": "open", "at_s": OPENS_S, "flows": list(lesser)}] if lesser else [])
         (folder / "scenarios/s.toml").write_text(
-            f"duration_s = {ENDS_S + 3}\nscore = [{OPENS_S}, {ENDS_S}]\n" + "".join(
-                "[[event]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in event.items())
-                for event in events))
+            f"duration_s = {ENDS_S + 3}\nscore = [{OPENS_S}, {ENDS_S}]\n" + "".join(map(event_text, events)))
         return folder
 
 

@@ -2,14 +2,13 @@
 import json
 
 from case_test import CaseTest
-from program import SOURCE
+from program import SOURCE, event_text
 
 PILOT = SOURCE / "plants/pilot"
 
 
 def event(kind: str, at_s: float, for_s: float, **settings: object) -> str:
-    settings = {"type": kind, "at_s": at_s, "for_s": for_s, **settings}
-    return "[[event]]\n" + "".join(f"{name} = {json.dumps(value)}\n" for name, value in settings.items())
+    return event_text({"type": kind, "at_s": at_s, "for_s": for_s, **settings})
 
 
 class GatewayFaults(CaseTest):

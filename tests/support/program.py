@@ -1,11 +1,18 @@
 """Runs the built program as a user does."""
+import json
 import os
 import subprocess
 import tempfile
 import unittest
 from pathlib import Path
+from typing import Any
 
 SOURCE = Path(__file__).resolve().parents[2]
+
+
+def event_text(event: dict[str, Any]) -> str:
+    """An event as a scenario's file has it."""
+    return "[[event]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in event.items())
 
 
 class ProgramTest(unittest.TestCase):
