@@ -9,4 +9,4 @@
 **Tests:** `HistoryTest.AStandby*`.
 
 That fix made two standbys that differ restate a flow in turn without end. A standby now restates only after a keeper.
-**Still open:** a Modbus server that takes writes is a keeper of every sensor, so a standby beside it writes nothing. **Tests:** `DifferingStandby.*`.
+It left [the marks of a standby beside a Modbus server](standby-marks-lost-beside-modbus.md). **Tests:** `DifferingStandby.*`.

@@ -2,7 +2,6 @@
 
 #include "controller/bench.hpp"
 #include "punctual/controller/history/note_writer.hpp"
-#include "support/known_issue.hpp"
 
 namespace punctual::controller_test {
 namespace {
@@ -318,9 +317,13 @@ TEST_F(DifferingStandby, AndAnotherDoNotAnswerEachOther) {
     EXPECT_EQ(rows(FlowState::admitted), admissions);
 }
 
-TEST_F(DifferingStandby, KnownIssueWritesNoMarkBesideAnUnrelatedKeeperOfTheFlow) {
+TEST_F(DifferingStandby, WritesItsMarkBesideAnUnrelatedKeeperOfTheFlow) {
     ASSERT_NO_FATAL_FAILURE(mark_beside(ControllerRole::primary));
-    expect_known_issue(rows(FlowState::degraded) > 0, {.right = true, .at_worst = false});
+    const History changes = ask({.flow = level, .kind = RowKind::status});
+    const History own = by_a_standby(changes);
+    ASSERT_FALSE(own.rows.empty());
+    EXPECT_EQ(own.rows.front().code, number(FlowState::degraded));
+    EXPECT_EQ(changes.rows.size() - own.rows.size(), 1) << "the other has only admitted it";
 }
 
 TEST(Notes, OfTwoPrimariesThatSeeOneChangeHaveSerialsOfTheirOwn) {

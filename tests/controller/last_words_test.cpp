@@ -72,5 +72,30 @@ TEST_F(TwoWriters, NorAreTheMarksOfAStandbyThatStopsWriting) {
     expect_history_to_end_admitted(old);
 }
 
+TEST(AStandbyWithNoValve, WritesTheMarkOfItsOwnLongPauseBesideAKeeper) {
+    Bench bench;
+    bench.add({pressure}, {.name = "keeper", .time_of_day = UtcTime{1000h}});
+    Seat& standby = bench.add({pressure}, {.role = ControllerRole::standby, .time_of_day = UtcTime{1000h}});
+    const auto states_after = [&](int seconds) {
+        bench.repeat(seconds, 1s, [&](int) { bench.sample(pressure); });
+        std::map<Serial, FlowState> rows;
+        for (const FakeGateway& gateway : bench.gateways) {
+            for (const HistoryRow& row : gateway.rows) {
+                if (row.kind == RowKind::status) rows[row.serial] = FlowState{row.code};
+            }
+        }
+        std::vector<FlowState> states;
+        for (const auto& [serial, state] : rows) states.push_back(state);
+        states.erase(std::unique(states.begin(), states.end()), states.end());
+        return states;
+    };
+    using enum FlowState;
+    ASSERT_EQ(states_after(15), std::vector{admitted});
+    standby.running = false;
+    states_after(15);
+    standby.running = true;
+    EXPECT_EQ(states_after(15), (std::vector{admitted, degraded, admitted}));
+}
+
 }  // namespace
 }  // namespace punctual::controller_test

@@ -419,10 +419,11 @@ void Controller::Logic::beat() {
     // If it still has a valve, either nobody has stood in for it, or it will have to take that valve again.
     if (is_back && !has_valve) around.took_over = around.now;
     around.stands_by = !has_valve && (!primary || has_been_away_);
-    around.keeper = has_valve || primary || around.others.all_gone();
-    take_over_notes();
-    // Both may visit every flow.
+    // What is due may visit every flow.
     const bool is_due = around.now >= list_open_at_;
+    if (is_due && !primary) look_for_unwritten_marks();
+    around.keeper = has_valve || primary || around.others.all_gone() || unwritten_mark_ != never;
+    take_over_notes();
     if (is_due) list_open_flows();
     if (is_due || around.keeper) restate_statuses(valves);
     claims_.send(std::move(valves));
@@ -494,9 +495,25 @@ bool Controller::Logic::speaks_for(FlowId flow) const {
     return around.keeper || (!around.observer() && around.others.knows_all() && !last_words_.has_keeper(flow));
 }
 
+void Controller::Logic::look_for_unwritten_marks() {
+    const bool awaits_valve = std::ranges::any_of(flows.valves(), &control::Flow::is_open);
+    if (awaits_valve) unwritten_mark_ = never;
+    if (awaits_valve || around.keeper) return;
+    for (const FlowEntry& entry : directory.flows) {
+        control::Flow* found = flows.find(entry.spec.id);
+        if (found == nullptr || !found->is_open()) continue;
+        const FlowStatus own = found->status();
+        if (!last_words_.lacks_mark(around.now, own)) continue;
+        // Its row may no longer be set aside, as after a long pause.
+        const bool is_old = around.now > own.since + control::notice;
+        if (is_old) found->restate(0);
+        unwritten_mark_ = std::min(unwritten_mark_, is_old ? around.now : own.since);
+    }
+}
+
 void Controller::Logic::take_over_notes() {
     if (around.observer()) return;
-    const Instant heard = last_words_.review_keepers(around.now, around.others);
+    const Instant heard = std::min(last_words_.review_keepers(around.now, around.others), unwritten_mark_);
     if (!around.notes.has_rows_aside()) return;
     around.notes.take_over(around.time_of_day(around.now), around.time_of_day(heard), [this](const HistoryRow& row) {
         return around.keeper || (row.kind == RowKind::status && speaks_for(row.flow));

@@ -81,6 +81,9 @@ private:
     bool watch_majority();
     /// A standby writes the status of each flow that no keeper has open.
     [[nodiscard]] bool speaks_for(FlowId flow) const;
+    /// A standby with no valve to wait for can't tell whether it has taken its primary's place. So it becomes a keeper
+    /// once it has a mark that no keeper has written.
+    void look_for_unwritten_marks();
     void take_over_notes();
     void list_open_flows();
     void restate_statuses(const std::vector<wire::Claim>& valves);
@@ -105,6 +108,7 @@ private:
     Instant pardon_by_ = never;
     Instant majority_since_ = never;  ///< Since when one has answered at every beat.
     bool has_been_away_ = false;
+    Instant unwritten_mark_ = never;  ///< When the first of those began.
     Instant reviewed_takeover_ = control::long_ago;
     Instant next_gateway_review_ = never;
     std::optional<wire::DirectoryUpdate> proposed_;

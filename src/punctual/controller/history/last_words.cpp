@@ -7,6 +7,10 @@ namespace {
 
 // More than two controllers' times of day differ, so that the new row is dated after the other's.
 constexpr Duration settling_time = 300ms;
+// Two controllers that see the same trouble seldom mark a flow further apart.
+constexpr Duration time_to_agree = 700ms;
+
+bool is_mark(std::uint8_t state) { return state == number(FlowState::degraded) || state == number(FlowState::refused); }
 
 }  // namespace
 
@@ -34,6 +38,12 @@ bool LastWords::has_keeper(FlowId flow) const {
     return std::ranges::any_of(keepers_, [flow](const auto& keeper) {
         return !keeper.second.open || keeper.second.open->contains(number(flow));
     });
+}
+
+bool LastWords::lacks_mark(Instant now, const FlowStatus& own) const {
+    if (!is_mark(number(own.state)) || now < own.since + time_to_agree || !has_keeper(own.flow)) return false;
+    const auto word = words_.find(own.flow);
+    return word == words_.end() || (!is_mark(word->second.row.state) && now >= word->second.heard + time_to_agree);
 }
 
 void LastWords::review(Instant now, bool is_keeper, const NoteWriter& notes, const std::vector<wire::Claim>& valves,

@@ -19,6 +19,8 @@ public:
     Instant review_keepers(Instant now, const Others& others);
     /// Whether another controller writes this flow's history.
     [[nodiscard]] bool has_keeper(FlowId flow) const;
+    /// Whether a keeper has this flow, and has had the time to write such a mark, but has not.
+    [[nodiscard]] bool lacks_mark(Instant now, const FlowStatus& own) const;
     /// `status_of` gives nothing for a flow that this controller does not have open, or leaves to another.
     void review(Instant now, bool is_keeper, const NoteWriter& notes, const std::vector<wire::Claim>& valves,
                 const std::function<std::optional<FlowStatus>(FlowId)>& status_of,
