@@ -21,6 +21,19 @@ TEST(Pulses, GiveThePlantsAgeThoughEveryGatewayHasRestartedInTurn) {
     EXPECT_LE(cluster.pulses.at(0).running_for, 1s);
 }
 
+// `apply` goes by it to tell whether edited settings still wait for a restart of the plant.
+TEST(Pulses, GiveAnAgeOfDaysAfterTheGatewaysHaveRestartedInTurn) {
+    Cluster cluster(3);
+    cluster[2].clock_offset += 48h;
+    cluster.run_for(5s);
+    for (std::size_t gateway = 0; gateway < 3; ++gateway) {
+        cluster.power_off(gateway);
+        cluster.start(gateway);
+        cluster.run_for(2s);
+    }
+    for (const auto& [gateway, pulse] : cluster.pulses) EXPECT_GT(pulse.running_for, 48h);
+}
+
 TEST(Pulses, GiveThePlantsAgeOnceASensorHasShownThatItRanThroughTheGatewaysBlackout) {
     for (const SendingLog& log : {SendingLog{.runs = {{50, 1s}, {200, 50ms}}}, SendingLog{.start = {{.ago = 60s}}}}) {
         Cluster cluster(3);

@@ -98,8 +98,8 @@ struct WiredSide::Parts {
     wire::SerialBlocks unshared_blocks;
     FadingRate load{3s};
     std::uint64_t arrivals_in_load = 0;
-    /// A controller only needs to tell a cold start from a running plant.
-    static constexpr Duration oldest_plant = 1h;
+    /// Only against overflow: `apply` needs the whole age, to tell whether the plant has restarted since an edit.
+    static constexpr Duration oldest_plant = std::chrono::years{20};
     Instant plant_started;  ///< Some gateway has been running ever since.
     Instant radios_lost_at = never;
     Instant tick_at;
