@@ -31,7 +31,8 @@ std::vector<Piece> sound_pieces() {
     add(Victim::from_peer, std::initializer_list<wire::ToPeer>{
                                batch, wire::Synced{batch.id}, wire::Ping{}, wire::Pong{{}, at}, offer,
                                wire::Want{held, at}, wire::Page{{batch}, at}, wire::SerialBlocks{{{sensor, 9}}},
-                               wire::DirectoryStamp{2, 3}, update, PlantKeys{}.next_stage({1})});
+                               wire::DirectoryStamp{2, 3}, update, PlantKeys{}.next_stage({1}),
+                               wire::StoredSwitch{PlantKeys{}.next_stage({1}).next_stage({}).next_stage({})}});
     add(Victim::from_client,
         std::initializer_list<wire::ToGateway>{
             wire::Hello{}, ClockBeat{{}, {{}}}, wire::Command{valve, 1, {1, 2, 3, 4}}, wire::Claims{"a", {{}}},

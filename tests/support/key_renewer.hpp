@@ -9,10 +9,15 @@ class KeyRenewer {
 public:
     explicit KeyRenewer(sim::Simulation& simulation) : simulation_(simulation) {}
 
-    /// One gateway is told, and tells the others. Devices read their files within 4 s, but for the one `left_out`.
+    /// One gateway is told, and tells the others, but all that run store the switch. Devices read their files within
+    /// 4 s, but for the one `left_out`.
     void next_stage(std::optional<std::size_t> left_out = std::nullopt) {
         keys_ = keys_.next_stage(Key{0x5e, static_cast<std::uint8_t>(keys_.version)});
-        simulation_.gateway(running_gateways().back()).give_keys(keys_);
+        const DeviceIndexes running = running_gateways();
+        for (const std::size_t gateway : running) {
+            if (gateway == running.back() || keys_.stage == PlantKeys::Stage::switched)
+                simulation_.gateway(gateway).give_keys(keys_);
+        }
         const std::vector<DeviceEntry>& devices = simulation_.plant().directory.devices;
         for (std::size_t index = 0; index < devices.size(); ++index) {
             if (devices[index].role == Role::gateway || index == left_out) continue;

@@ -79,6 +79,7 @@ bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, w
                    [&](const wire::MeshBytes& bytes) { mesh_peers.on_message(now, peer, bytes); },
                    [&](const wire::Revoked& revoked) { revocations.revoke(now, revoked.names); },
                    [&](const PlantKeys& keys) { renewals.learn(keys); },
+                   [&](const wire::StoredSwitch& stored) { renewals.on_stored_switch(peer, stored.keys); },
                    [&](const wire::AdoptedStreams& theirs) {
                        kinship.on_streams(peer, theirs);
                        if (!kinship.is_in_doubt()) return;

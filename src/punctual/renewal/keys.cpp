@@ -42,9 +42,7 @@ Keys::Keys(live::StateFolder state, GatewayPoll& gateways)
 }
 
 void Keys::put_in_force(const PlantKeys& keys) {
-    // A device drops its old key once any gateway has sealed with the new one, so no crash may undo the switch then.
-    const bool only_store = keys.stage == Stage::switched;
-    for (auto& [gateway, request] : gateways_.requests()) request = {.keys = keys, .only_store = only_store};
+    for (auto& [gateway, request] : gateways_.requests()) request.keys = keys;
     const std::string missing = gateways_.await([&](const GatewayPoll::Answers& answers) {
         std::set<std::string> behind;
         for (const auto& [gateway, request] : gateways_.requests()) {
@@ -54,8 +52,6 @@ void Keys::put_in_force(const PlantKeys& keys) {
     });
     if (!missing.empty())
         throw Unfinished("no majority of the gateways has stored the keys. Run this again when " + missing + " can");
-    for (auto& [gateway, request] : gateways_.requests()) request.only_store = false;
-    if (only_store) gateways_.ask();
     live::record_keys(state_, keys_.renewed = keys);
     for (const auto& [gateway, request] : gateways_.requests()) {
         // One that runs from here writes that file itself.

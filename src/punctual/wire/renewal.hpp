@@ -10,9 +10,7 @@ namespace punctual::wire {
 struct Renewal {
     PlantKeys keys;
     std::string credential;  ///< The gateway's own, for its folder.
-    /// The keys are for the folder alone, until a later request, a peer or a restart puts them in force.
-    bool only_store = false;
-    static auto fields(auto& self) { return std::tie(self.keys, self.credential, self.only_store); }
+    static auto fields(auto& self) { return std::tie(self.keys, self.credential); }
 };
 
 /// As `net::CertificateFacts`.

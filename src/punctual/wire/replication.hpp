@@ -167,9 +167,15 @@ struct AdoptedStreams {
     static auto fields(auto& self) { return std::tie(self.streams); }
 };
 
+/// The sender's folder has these keys, which switch to the next plant key. They are not in force there yet.
+struct StoredSwitch {
+    PlantKeys keys;
+    static auto fields(auto& self) { return std::tie(self.keys); }
+};
+
 using ToPeer = std::variant<Batch, Synced, Ping, Pong, Offer, Want, Page, SerialBlocks, DirectoryStamp, DirectoryUpdate,
                             BootCounts, Revoked, Checkpoints, PeerCustody, MeshBytes, Poll, PollAnswer, DirectorySaved,
-                            PlantKeys, AdoptedStreams>;
+                            PlantKeys, AdoptedStreams, StoredSwitch>;
 
 }  // namespace punctual::wire
 
