@@ -13,12 +13,12 @@ A model that had written none of the code traced those 15, and found no relapse.
 | `refilled-disk-drops-newest-rows-first` | [The stores trim while it reads](bugs/refilled-disk-drops-newest-rows-first.md). With the devices stopped first, it counts 0 for 98. Another try never filled the stores | For one disk of the three: `Retention.ARefilledDiskDropsItsOldestRowsFirst` |
 | **Not tried (10)** | | |
 | `restarted-valve-obeys-twice` | `apply` now asks for `--files-copied`. With that, and still the old file, none of 395 commands came twice in 5 restarts | Yes: `Commands.AreNotHandedOverAgainAfterARestartWhatever*` |
-| `refill-takes-over-ten-seconds` | A device may no longer have 120 valves. **Not measured again**, since that needs an idle host | **No.** `Repair.RecentPagesShareTheirSyncs` shows the fix on a small store, and not 230 MB in 10 s |
+| `refill-takes-over-ten-seconds` | The script was at fault: a device may no longer have 120 valves. With them on ten devices, [it does not show](bugs/refill-takes-over-ten-seconds.md), on 1f756eb5 | **No.** `Repair.RecentPagesShareTheirSyncs` shows the fix on a small store, and not 230 MB in 10 s |
 | `headroom-ignores-lasting-conditions` | `plan` rightly says that no alarm is carried, and the script fails on that null | Partly. `test_no_alarm_is_carried_under_a_loss_that_stops_it` does not read each gateway's headroom |
 | `new-transmitter-hidden-in-history` | Used serials are now refused from the first report, and the flow is marked `boot_counter`. Played again, one reading was handed over, and history had it | Yes: `UsedSerials.*` |
 | `dead-valve-jams-its-path` | **Still not tried live.** The sensor was not admitted in time in three more runs, nor on 0.3.0, and the reports that were read call the machine too busy. In `sim` it shows on none of 20 seeds | Looser. `test_valves_that_have_lost_power` bounds only the mean cost of 40 seeds |
 | `refused-sensor-gets-priority-0-shed` | Probably the busy host. Played again unchanged, none of 3 plants shed it, nor any of 20 seeds in `sim` | Looser. `test_a_refused_sensor_on_a_narrow_band` bounds the mean cost of 20 seeds, and would allow a brief shedding |
 | `two-restored-gateways-obey-revoked-client` | The two now serve nobody until the third is back. The revoked client was turned away both before and after that | Yes: `RestoredPair.ServesNobodyAndSaysWhy` |
 | `full-disk-then-silent-loss` | A gateway now reserves room, so a briefly full disk trims nothing. Without the wait for a trim, none of 2,314 readings was lost | In two parts, with a trim: `Retention.OneDisksTrimIsOnly*` and `ANewDiskIsWholeIfOnePeer*` |
-| `bad-disk-stops-gateway` | It waits for the boot counter's file to change, but frames no longer raise it. In two runs, the gateway outlived 110,000 and 84,000 commands on a failing disk. Both broke the script's limit of 0.35 s without a reading, and so did the control. The second had 29 such gaps to the control's 5, all in the first 65 s, while other plants shared its core. **Only an idle host can settle the gaps** | Only the counter: `ReservedCount.OutlivesAFailingDisk` and `WaitsForNoDisk*` |
+| `bad-disk-stops-gateway` | It waits for the boot counter's file to change, but frames no longer raise it. In two runs, the gateway outlived 110,000 and 84,000 commands on a failing disk. Both broke the script's limit of 0.35 s without a reading, and so did the control. The second had 29 such gaps to the control's 5, all in the first 65 s, while other plants shared its core. [Played again](bugs/bad-disk-stops-gateway.md) on 1f756eb5, there was no such gap | Only the counter: `ReservedCount.OutlivesAFailingDisk` and `WaitsForNoDisk*` |
 | `wrong-clock-wipes-disk-at-restart` | [libfaketime stops the gateway's timers](bugs/wrong-clock-wipes-disk-at-restart.md). With only the time of day shifted, none of 10,219 readings was lost | Yes: `OneWrongClock.WipesNothingBeforeItHasHeardThePeers` |

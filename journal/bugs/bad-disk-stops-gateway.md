@@ -12,4 +12,14 @@ Past the reserve there were two choices: stop, or go on. It goes on. The stored 
 
 **Cost.** A crash skips up to 64 counts of 2^24. A planned restart waits until the disk takes the write. A device still syncs on its loop, and stops if that fails: no peer can vouch for its count.
 
+**Played again** on 1f756eb5, on three cores of a busy host. The tester's script waited for the counter's file to change, which no longer happens, so it waited 173 s from the fault instead, and looked for gaps in all of that time.
+The gateway passed about 86,000 commands in each run, and never exited. The gaps of an earlier replay did not come back. The flows that were marked were no more than in the control; their marks were not traced.
+
+| its syncs | longest time without a reading (limit: 0.35 s) | flows marked |
+|---|---|---|
+| fail | 0.1 s | 3 |
+| hang | 0.2 s | 10 |
+| take 500 ms | 0.1 s | 0 |
+| are sound | 0.1 s | 11 |
+
 **Test.** `ReservedCount.*`.

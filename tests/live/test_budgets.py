@@ -6,7 +6,7 @@ import socket
 from live_plant import FLOWS, GATEWAYS, LiveTest
 
 
-class Budgets(LiveTest):
+class BudgetTest(LiveTest):
     def setUp(self) -> None:
         super().setUp()
         self.state = self.provision()
@@ -33,6 +33,8 @@ class Budgets(LiveTest):
             process.wait()
         return set(found.values())
 
+
+class Budgets(BudgetTest):
     def test_budgets_outlast_a_power_cut_but_not_the_disks(self) -> None:
         self.assertEqual(self.verdicts(), {"admitted"})
         self.assertEqual(self.verdicts(), {"admitted"})

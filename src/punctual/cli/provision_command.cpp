@@ -1,8 +1,9 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/shared_options.hpp"
 #include "punctual/live/provisioning/consult.hpp"
+#include "punctual/live/provisioning/founding.hpp"
 #include "punctual/live/provisioning/held_back.hpp"
 #include "punctual/live/provisioning/origin.hpp"
 #include "punctual/live/provisioning/provision.hpp"
@@ -21,6 +22,8 @@ public:
             .called("FILE");
         arguments.add("--state", state_, "The folder to write").called("DIR");
         arguments.flag("--recover", recover_, "Go on though too few of a plant's gateways are left to ask");
+        arguments.add("--never-ran", never_ran_, "Gateways that have never been started, so they have lost no disk")
+            .called("GATEWAY");
         arguments.footer("Run it again after editing the plant or the addresses: keys, numbers and disks are kept.");
     }
 
@@ -35,7 +38,8 @@ public:
         for (const std::string& held : live::hold_back(lease.folder(), running, plant, addresses, recover_))
             fmt::print(stderr, "{}\n", held);
         live::provision(lease.folder(), plant, addresses,
-                        recover_ && running.gateways.empty() ? live::Stores::lost : live::Stores::kept);
+                        recover_ && running.gateways.empty() ? live::Stores::lost : live::Stores::kept, never_ran_);
+        name_unseen_founders(lease.folder(), plant.directory);
         if (running.gateways.empty()) live::close_trial(lease.folder());
         live::note_origin(lease.folder(), options_.plant.folder);
         live::note_settings(lease.folder(), options_.plant.folder, options_.plant.overrides, running.for_so_long);
@@ -52,10 +56,22 @@ public:
     }
 
 private:
+    void name_unseen_founders(const live::StateFolder& state, const Directory& lists) const {
+        std::vector<std::string> unseen = live::unseen_founders(state, lists);
+        std::erase_if(unseen, [&](const std::string& name) { return std::ranges::count(never_ran_, name) > 0; });
+        if (unseen.empty()) return;
+        fmt::print(stderr,
+                   "The plant has run, but this state folder has not heard from {}. A blank disk there will count as "
+                   "lost. For any that has never been started, run this again with --never-ran NAME, and copy that "
+                   "folder.\n",
+                   fmt::join(unseen, ", "));
+    }
+
     RunOptions options_;
     live::Path addresses_;
     std::optional<live::Path> state_;
     bool recover_ = false;
+    std::vector<std::string> never_ran_;
 };
 
 const Registration<ProvisionCommand> registration{"provision",

@@ -39,7 +39,7 @@ void note_renewals(const StateFolder& state, const GatewayLists& lists) {
 }
 
 void note_answers(const StateFolder& state, const GatewayLists& lists) {
-    if (!lists.empty()) note_founded(state);
+    if (!lists.empty()) note_founded(state, lists.gateways());
     note_renewals(state, lists);
     if (!lists.revoked().empty()) add_revoked(state.root / revoked_file, lists.revoked());
 }

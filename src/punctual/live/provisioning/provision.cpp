@@ -178,13 +178,15 @@ std::optional<Path> find_client(const StateFolder& state, const std::string& nam
 
 }  // namespace
 
-void provision(const StateFolder& state, Plant& plant, const client::Addresses& addresses, Stores stores) {
+void provision(const StateFolder& state, Plant& plant, const client::Addresses& addresses, Stores stores,
+               const std::vector<std::string>& never_ran) {
     check_addresses(plant.directory, addresses);
     const Numbering known = known_numbering(state);
     // Once the lists name channels, those count for more than any setup's.
     if (const ChannelList& band = known.directory.band; band.changes > 0)
         plant.directory.band = with_channels(band, {}, plant.radio.hardware.channels);
     Numbering numbering = renumber(plant.directory, known);
+    check_never_ran(state, numbering.directory, never_ran);
     list_endpoints(numbering.directory, known.directory, addresses);
     for (const Path& folder : {state.gateways(), state.devices(), state.clients()}) net::make_private_folder(folder);
     if (stores == Stores::kept) check_departures(state, known, numbering.directory);
@@ -211,7 +213,11 @@ void provision(const StateFolder& state, Plant& plant, const client::Addresses& 
         write_access(
             state, folder_of(state, gateway),
             {gateway.name, net::Rights::gateway, gateway.address, departures_of(plant.directory, gateway.address)});
-        if (founded) refresh(folder_of(state, gateway) / founded_file, "");
+        if (std::ranges::count(never_ran, gateway.name) > 0) {
+            fs::remove(folder_of(state, gateway) / founded_file);
+        } else if (founded) {
+            refresh(folder_of(state, gateway) / founded_file, "");
+        }
         write_keys(folder_of(state, gateway), keys.founding, keys.renewed);
         const GatewaySetup setup{gateway, keys.founding,  plant.radio.hardware, plant.radio.gateway_radios,
                                  {},      plant.directory};

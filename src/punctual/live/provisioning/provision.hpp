@@ -12,9 +12,9 @@ enum class Stores : bool { kept, lost };
 /// Makes the keys and credentials that the state folder lacks, and writes every part's folder for the plant as it is
 /// now. Gives `plant` the numbers that its names have had since the first time. Boot counters and disks are kept.
 /// Throws BadInput unless `addresses` has the air and exactly the plant's gateways, if keys or numbers have been lost,
-/// and if history would be.
-void provision(const StateFolder& state, Plant& plant, const client::Addresses& addresses,
-               Stores stores = Stores::kept);
+/// and if history would be. The gateways that `never_ran` get folders as from before the plant's first start.
+void provision(const StateFolder& state, Plant& plant, const client::Addresses& addresses, Stores stores = Stores::kept,
+               const std::vector<std::string>& never_ran = {});
 /// A part of that. Gateways that run from this folder take it up within a second. Returns whether any had others.
 bool write_load_limits(const StateFolder& state, const Plant& plant);
 
