@@ -154,6 +154,48 @@ TEST_F(Commands, OfTheOldControllerDoNotUndoAFenceWhoseCommandASlowFlashHasCost)
     EXPECT_THAT(commands, ElementsAre(numbered(100), numbered(successor + 1)));
 }
 
+TEST_F(Commands, ThatWaitForAHungFlashDoNotHoldUpTheWatchdog) {
+    join();
+    relay(issued(100));
+    watchdogs.clear();
+    const Serial successor = 5 * serial_block;
+    device_flash.is_busy = true;
+    for (Serial serial = successor; serial < successor + 20; ++serial) relay(issued(serial));
+    relay(issued(101));
+    run_for(10s);
+    EXPECT_EQ(watchdogs.size(), 1);
+    device_flash.is_busy = false;
+    run_for(20ms);
+    EXPECT_EQ(device_flash.read_fence(flow.id), successor + 1);
+    relay(issued(102));
+    relay(issued(successor + 20));
+    run_for(1s);
+    EXPECT_THAT(commands, ElementsAre(numbered(100), numbered(successor + 20)));
+    EXPECT_EQ(drops.reasons.size(), 22);
+}
+
+TEST_F(Commands, ThatWaitForTheFlashAreObeyedIfItAnswersInTime) {
+    join();
+    device_flash.is_busy = true;
+    relay(issued(5 * serial_block));
+    EXPECT_THAT(commands, IsEmpty());
+    device_flash.is_busy = false;
+    run_for(10ms);
+    EXPECT_THAT(commands, ElementsAre(numbered(5 * serial_block)));
+}
+
+TEST_F(Commands, OfANewBlockDoNotWaitForTheFlash) {
+    join();
+    relay(issued(serial_block - 1));
+    device_flash.is_busy = true;
+    relay(issued(serial_block));
+    relay(issued(serial_block + 1));
+    EXPECT_EQ(commands.size(), 3);
+    device_flash.is_busy = false;
+    run_for(10ms);
+    EXPECT_EQ(device_flash.read_fence(flow.id), serial_block + 1);
+}
+
 TEST_F(Commands, TheOnlyCommandOfANewControllerIsObeyedOnASlowFlashAfterAnOpening) {
     join();
     device_flash.before_fence = [&] { now += flow.deadline + 1ms; };

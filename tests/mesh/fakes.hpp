@@ -51,7 +51,11 @@ struct Flash final : BootCounter {
         ++writes;
         fences[flow] = serial;
     }
+    bool write_fence_soon(FlowId flow, Serial serial) override {
+        return !is_busy && BootCounter::write_fence_soon(flow, serial);
+    }
 
+    bool is_busy = false;
     std::function<void()> before_fence;
     std::map<FlowId, Serial> fences;
     std::uint64_t value = 0;

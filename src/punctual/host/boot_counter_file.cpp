@@ -12,7 +12,10 @@
 namespace punctual::host {
 namespace {
 
-using Fences = std::vector<std::pair<FlowId, Serial>>;
+using Fences = BootCounterFile::Fences;
+
+/// The loop waits this long for a fence, so that a sound disk's costs a command no more than its sync.
+constexpr Duration quick_sync = 10ms;
 
 /// With the count's line it takes 64 bytes, so that no line of 32 after it crosses a sector.
 constexpr std::string_view fences_heading = "flow  next serial to accept\n";
@@ -113,11 +116,14 @@ void BootCounterFile::write(std::uint64_t value) {
 void BootCounterFile::prepare(std::uint64_t value) {
     if (is_preparing()) return;
     await_prepared();
-    if (value <= stored_) return;
+    if (value > stored_) store_in_background(value, fences_);
+}
+
+void BootCounterFile::store_in_background(std::uint64_t value, Fences fences) {
     prepared_ = std::async(std::launch::async, [file = net::Descriptor(fcntl(file_.number(), F_DUPFD_CLOEXEC, 0)),
-                                                text = text_of(value, fences_), path = path_, value] {
-        overwrite(file, text, path);
-        return value;
+                                                fences = std::move(fences), path = path_, value] {
+        overwrite(file, text_of(value, fences), path);
+        return std::pair(value, fences);
     });
 }
 
@@ -127,9 +133,9 @@ bool BootCounterFile::is_preparing() const {
 
 void BootCounterFile::await_prepared() const {
     try {
-        if (prepared_.valid()) stored_ = prepared_.get();
-    } catch (const std::system_error&) {
-        return;  // The next `prepare` or `write` tries again.
+        if (prepared_.valid()) std::tie(stored_, fences_) = prepared_.get();
+    } catch (const std::system_error& error) {
+        last_failure_ = error.what();  // The next call tries again.
     }
 }
 
@@ -171,24 +177,37 @@ Serial BootCounterFile::read_fence(FlowId flow) const {
     return serial;
 }
 
-void BootCounterFile::write_fence(FlowId flow, Serial serial) {
-    try {
-        store_fence(flow, serial);
-        fence_failed_ = false;
-    } catch (const std::system_error& error) {
-        if (!std::exchange(fence_failed_, true))
-            log_line(fmt::format("this valve can't keep its fence, so it obeys no new controller: {}", error.what()));
-        throw;
+void BootCounterFile::write_fence(FlowId flow, Serial serial) { store_fence(flow, serial); }
+
+bool BootCounterFile::write_fence_soon(FlowId flow, Serial serial) {
+    if (is_preparing()) return false;
+    await_prepared();
+    if (const auto begun = begun_fences_.find(flow); begun == begun_fences_.end() || begun->second != serial) {
+        store_in_background(stored_, fences_with(flow, serial));
+        begun_fences_[flow] = serial;
+        if (prepared_.wait_for(quick_sync) != std::future_status::ready) return false;
+        await_prepared();
     }
+    begun_fences_.erase(flow);
+    const bool failed = fences_ != fences_with(flow, serial);
+    if (!std::exchange(fence_failed_, failed) && failed)
+        log_line(fmt::format("this valve can't keep its fence, so it obeys no new controller: {}", last_failure_));
+    if (failed) throw std::runtime_error(last_failure_);
+    return true;
 }
 
-void BootCounterFile::store_fence(FlowId flow, Serial serial) const {
-    await_prepared();
+Fences BootCounterFile::fences_with(FlowId flow, Serial serial) const {
     auto line = std::ranges::find(fences_, flow, &Fences::value_type::first);
     // It stays even if the write fails: the file may have grown by it.
     if (line == fences_.end()) line = fences_.emplace(line, flow, 0);
     Fences next = fences_;
     next[line - fences_.begin()].second = serial;
+    return next;
+}
+
+void BootCounterFile::store_fence(FlowId flow, Serial serial) const {
+    await_prepared();
+    Fences next = fences_with(flow, serial);
     overwrite(file_, text_of(stored_, next), path_);
     fences_ = std::move(next);
 }

@@ -2,6 +2,8 @@
 
 #include <filesystem>
 #include <future>
+#include <map>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -21,12 +23,14 @@ std::uint64_t read_boot_count(const std::filesystem::path& path);
 /// It stays locked, since two processes that shared a counter would share their nonces.
 class BootCounterFile final : public BootCounter {
 public:
+    using Fences = std::vector<std::pair<FlowId, Serial>>;
+
     /// Syncs the next value at once, so that the write that every start makes does not have to wait for the disk.
     /// A missing file counts as 0. Throws std::runtime_error if it is damaged or in use.
     explicit BootCounterFile(const std::filesystem::path& path);
 
     [[nodiscard]] std::uint64_t read() const override { return value_; }
-    /// Throws at once if `prepare` still waits for the disk.
+    /// Throws at once if a write in the background still waits for the disk.
     void write(std::uint64_t value) override;
     void prepare(std::uint64_t value) override;
     /// The note is in a file beside it. A sync would hold up an alarm's first reading, so there is none, and the note
@@ -39,25 +43,30 @@ public:
     /// of releases up to 0.2.0, and throws std::runtime_error if that is damaged.
     [[nodiscard]] Serial read_fence(FlowId flow) const override;
     void write_fence(FlowId flow, Serial serial) override;
+    bool write_fence_soon(FlowId flow, Serial serial) override;
     /// Leaves the file to the next start. Writing any other value then throws.
     void let_go();
 
 private:
     void store(std::uint64_t value);
+    void store_in_background(std::uint64_t value, Fences fences);
     [[nodiscard]] bool is_preparing() const;
-    /// Waits for the write that `prepare` has begun, if any.
+    /// Waits for the write in the background, if any.
     void await_prepared() const;
+    [[nodiscard]] Fences fences_with(FlowId flow, Serial serial) const;
     void store_fence(FlowId flow, Serial serial) const;
 
     std::filesystem::path path_;
     net::Descriptor file_;
     std::uint64_t value_ = 0;
     mutable std::uint64_t stored_ = 0;
-    mutable std::future<std::uint64_t> prepared_;
+    mutable std::future<std::pair<std::uint64_t, Fences>> prepared_;
+    mutable std::string last_failure_;       ///< Of a write in the background.
+    std::map<FlowId, Serial> begun_fences_;  ///< Whose outcome the valve has not been told.
     bool has_stale_note_ = false;
     bool count_failed_ = false;
     bool fence_failed_ = false;
-    mutable std::vector<std::pair<FlowId, Serial>> fences_;  ///< In the order of their lines.
+    mutable Fences fences_;  ///< In the order of their lines.
 };
 
 }  // namespace punctual::host

@@ -41,6 +41,12 @@ public:
         if (count() > count_mask) throw std::length_error("the boot count leaves no room for a fence");
         write(bits | count());
     }
+    /// `write_fence` for a flash that can be slow. It is asked again every few milliseconds for as long as it gives
+    /// false, and the device's watchdogs run meanwhile.
+    virtual bool write_fence_soon(FlowId flow, Serial serial) {
+        write_fence(flow, serial);
+        return true;
+    }
 
     /// The boot count: the counter without such a term.
     [[nodiscard]] std::uint64_t count() const { return read() - fence_bits(); }

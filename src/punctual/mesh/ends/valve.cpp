@@ -9,6 +9,8 @@ namespace punctual::mesh {
 namespace {
 
 constexpr std::size_t most_waiting = 8;
+/// A flash that is writing is asked this often whether it has finished.
+constexpr Duration flash_poll = 2ms;
 /// Receipts between these ages are repeated for a controller that is in doubt. Younger ones may be on their way.
 constexpr Duration youngest_to_repeat = 600ms;
 constexpr Duration oldest_to_repeat = 1200ms;
@@ -49,6 +51,7 @@ void Valve::change(Instant now, const FlowSpec& flow) {
 
 void Valve::close(Instant now) {
     send_receipts(now);
+    if (waits_for_flash()) next_fence_.reset();
     for (const Message& command : std::exchange(waiting_, {}))
         context_.drops.on_drop(command.flow, DropReason::no_route);
     closed_ = true;
@@ -117,8 +120,14 @@ void Valve::on_command(Instant now, Message command, Meaning meaning, GuessRatio
         if (fenced) reporter_.hurry(now);
     } else if (place != waiting_.end() && place->serial == command.serial) {
         context_.drops.on_drop(flow_.id, DropReason::duplicate);
+    } else if (place == waiting_.begin() && waits_for_flash()) {
+        context_.drops.on_drop(flow_.id, DropReason::fenced);
     } else {
         waiting_.insert(place, {command, meaning});
+        if (waits_for_flash() && waiting_.size() > most_waiting) {
+            waiting_.erase(waiting_.begin() + 1);
+            context_.drops.on_drop(flow_.id, DropReason::queue_full);
+        }
     }
 }
 
@@ -129,15 +138,28 @@ Instant Valve::release_time(const Message& command) const {
     return std::min(command.expires - std::max<Duration>(flow_.min_period, 5ms), watchdog_at_);
 }
 
-bool Valve::write_fence(Serial serial) {
+Valve::Fence Valve::write_fence(Serial serial) {
+    next_fence_.reset();
     try {
-        context_.flash.write_fence(flow_.id, serial);
-        fence_ = serial;
-        return true;
+        if (!context_.flash.write_fence_soon(flow_.id, serial)) {
+            next_fence_ = serial;
+            return Fence::being_written;
+        }
     } catch (const std::exception&) {
-        return false;
+        return Fence::failed;
     }
+    fence_ = serial;
+    return Fence::written;
 }
+
+/// Power may fail as soon as a new controller is obeyed, and the old one must stay fenced.
+Valve::Fence Valve::fence_for(Instant now, const Command& command) {
+    const bool takes_over = fence_ == 0 || command.serial >= std::max(fence_, next_serial_) + serial_block;
+    const bool needs_one = waits_for_flash() || (takes_over && now <= command.expires && is_in_order(command));
+    return needs_one ? write_fence(command.serial + 1) : Fence::not_needed;
+}
+
+bool Valve::waits_for_flash() const { return !waiting_.empty() && next_fence_ == waiting_.front().serial + 1; }
 
 bool Valve::is_in_order(const Message& command) const {
     // A flash that has been restored looks intact, though it has forgotten later controllers.
@@ -154,12 +176,11 @@ void Valve::refuse_term(Instant now, const Message& command) {
     reporter_.hurry(now);
 }
 
-void Valve::hand_over(Instant now, const Command& command) {
+void Valve::hand_over(Instant now, const Command& command, Fence fence) {
     if (!is_in_order(command)) return refuse_term(now, command);
-    // Power may fail as soon as a new controller is obeyed, and the old one must stay fenced.
-    const bool takes_over = fence_ == 0 || command.serial >= std::max(fence_, next_serial_) + serial_block;
-    if (takes_over && now <= command.expires) {
-        if (!write_fence(command.serial + 1)) return context_.drops.on_drop(flow_.id, DropReason::fenced);
+    if (fence == Fence::failed) return context_.drops.on_drop(flow_.id, DropReason::fenced);
+    const bool takes_over = fence == Fence::written;
+    if (takes_over) {
         now = clock_.since(now);
         // The fence holds even if writing it has cost the command.
         if (now > command.expires) next_serial_ = command.serial + 1;
@@ -245,12 +266,16 @@ void Valve::repeat_receipts(Instant now) {
 Instant Valve::receipts_due() const { return receipts_.empty() ? never : receipts_.front().at + longest_receipt_hold; }
 
 void Valve::on_wakeup(Instant now) {
-    while (!waiting_.empty() && now >= release_time(waiting_.front())) {
+    woken_at_ = now;
+    if (next_fence_ && !waits_for_flash()) write_fence(*next_fence_);
+    while (!waiting_.empty() && (waits_for_flash() || now >= release_time(waiting_.front()))) {
         const Command command = waiting_.front();
+        now = clock_.since(now);
+        const Fence fence = fence_for(now, command);
+        if (fence == Fence::being_written) break;
         waiting_.erase(waiting_.begin());
         if (waiting_.empty()) waiting_.shrink_to_fit();
-        now = clock_.since(now);
-        hand_over(now, command);
+        hand_over(now, command, fence);
     }
     if (now >= receipts_due()) send_receipts(now);
     run_watchdog(now);
@@ -291,8 +316,9 @@ void Valve::report(Instant now) {
 }
 
 Instant Valve::next_wakeup() const {
-    return std::min({waiting_.empty() ? never : release_time(waiting_.front()), watchdog_at_, fail_safe_at_,
-                     receipts_due(), closed_ ? never : reporter_.due()});
+    const Instant release = waiting_.empty() || waits_for_flash() ? never : release_time(waiting_.front());
+    return std::min({release, next_fence_ ? woken_at_ + flash_poll : never, watchdog_at_, fail_safe_at_, receipts_due(),
+                     closed_ ? never : reporter_.due()});
 }
 
 }  // namespace punctual::mesh

@@ -38,6 +38,8 @@ private:
         Meaning meaning{};
     };
 
+    enum class Fence : std::uint8_t { not_needed, being_written, written, failed };
+
     [[nodiscard]] Instant release_time(const Message& command) const;
     /// Deciphers it, and fills in what only its seal says. False if no seal that may be tried fits it.
     bool open(Instant now, Message& command, Meaning meaning, GuessRation& guesses);
@@ -46,8 +48,12 @@ private:
     /// Whether its controller is sure to be no earlier than any that the valve has obeyed.
     [[nodiscard]] bool is_in_order(const Message& command) const;
     void refuse_term(Instant now, const Message& command);
-    bool write_fence(Serial serial);
-    void hand_over(Instant now, const Command& command);
+    Fence write_fence(Serial serial);
+    /// Writes the fence that a new controller's first command needs.
+    Fence fence_for(Instant now, const Command& command);
+    /// Whether the first of the commands that wait does so for its fence.
+    [[nodiscard]] bool waits_for_flash() const;
+    void hand_over(Instant now, const Command& command, Fence fence);
     void give_receipt(Instant now, const Command& command);
     void send_receipts(Instant now, bool urgent = false);
     void repeat_receipts(Instant now);
@@ -66,7 +72,9 @@ private:
     Reporter reporter_;
     KeyDoubt doubt_;
     Serial next_serial_;
-    Serial fence_;                        ///< What the flash holds.
+    Serial fence_;                      ///< What the flash holds.
+    std::optional<Serial> next_fence_;  ///< What it is still writing.
+    Instant woken_at_;
     std::optional<Serial> obeyed_term_;   ///< The last since the start.
     std::vector<Command> waiting_;        ///< In order of serial.
     std::uint8_t receipts_priority_ = 0;  ///< They rank as the last command did.
