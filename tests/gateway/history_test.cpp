@@ -166,6 +166,19 @@ TEST(History, ThatIsAskedAgainAfterAPassingReadErrorIsWhole) {
     EXPECT_EQ(reply.rows.size(), cluster.heard.size());
 }
 
+// A client of 0.3.0 labels nothing, and sends its last rows again after the gateways' upgrade or a change of units.
+TEST(History, HasACommandOnceThoughAGatewayLabelledACopy) {
+    const wire::HistoryRow bare{valve, wire::RowKind::command, 7, UtcTime{1h}, 2ms, {1, 2, 3, 4}, 1, "night shift"};
+    wire::HistoryRow labelled = bare;
+    labelled.payload.label.meaning = Meaning::bare_float;
+    for (const auto& copies : {std::array{bare, labelled}, std::array{labelled, bare}}) {
+        wire::HistoryRows rows;
+        for (const wire::HistoryRow& row : copies) add_once(rows, row);
+        ASSERT_THAT(rows[7], ElementsAre(bare));
+        EXPECT_EQ(rows[7][0].payload.label.meaning, Meaning::unstated) << "the label is of a later time";
+    }
+}
+
 TEST(History, WarnsEachQueryForTheRowsThatAControllerDropped) {
     Cluster cluster(2);
     const UtcTime from = cluster.utc() - 1h;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "punctual/core/lineage.hpp"
+#include "punctual/plant/plant.hpp"
 
 namespace punctual::client {
 namespace {
@@ -39,6 +40,21 @@ TEST_F(ChangingLoops, HistoryHasEveryFlowThatHasBeenInOne) {
     EXPECT_THAT(chosen("PIC", too), ElementsAre("PT-2", "PT-1"));
     EXPECT_THAT(chosen("TIC", too), ElementsAre("PT-1"));
     EXPECT_EQ(with_removed(lists).flows.back().loop, "TIC");
+}
+
+// 0.3.0 took these for two names.
+TEST_F(ChangingLoops, ARemovedNameIsNotTakenForOneThatDiffersInAnAccentsCase) {
+    using enum FlowChoice::Removed;
+    lists.flows = {{"Kühler", "Öl", first}, {"KÜHLER", "öl", spare}};
+    list({{"Kühler", "Öl", first}});
+    for (const char* name : {"KÜHLER", "kÜhler", "öl"}) EXPECT_THAT(chosen(name, too), ElementsAre("KÜHLER"));
+    EXPECT_THAT(chosen("kühler", too), ElementsAre("Kühler"));
+    EXPECT_THROW(std::ignore = chosen("KÜHLER", no), BadInput);
+    EXPECT_THROW(flow_named(lists, "KÜHLER"), BadInput);
+
+    lists = {.flows = {{"Kühler", "", first}}};
+    EXPECT_THAT(chosen("KÜHLER", no), ElementsAre("Kühler"));
+    EXPECT_EQ(flow_named(lists, "KÜHLER").name, "Kühler");
 }
 
 }  // namespace

@@ -7,22 +7,43 @@
 #include "punctual/plant/words.hpp"
 
 namespace punctual::client {
+namespace {
+
+/// With every flow in every loop that it has been in.
+Directory all_ever(const Directory& directory) {
+    Directory ever = with_removed(directory);
+    for (const auto& [flow, name, loop] : directory.last_rows) ever.flows.push_back({name, loop, {flow}});
+    return ever;
+}
+
+/// Lists of 0.3.0 may have had both `Kühler` and `KÜHLER`. So the case of a letter with an accent is overlooked only if
+/// nothing has ever had the name as it is written.
+std::optional<std::size_t> find_in(const NameIndex& names, std::string_view name, const Directory& directory) {
+    const std::optional<std::size_t> found = names.find(name);
+    const auto is_it = [key = folded(name)](std::string_view other) { return folded(other) == key; };
+    if (!found || is_it(names.names()[*found])) return found;
+    const Directory ever = all_ever(directory);
+    const bool is_anothers = std::ranges::any_of(ever.flows, is_it, &FlowEntry::name) ||
+                             std::ranges::any_of(ever.flows, is_it, &FlowEntry::loop) ||
+                             std::ranges::any_of(ever.devices, is_it, &DeviceEntry::name);
+    return is_anothers ? std::nullopt : found;
+}
+
+}  // namespace
 
 const FlowEntry& flow_named(const Directory& directory, std::string_view name) {
     const auto& flows = directory.flows;
     if (const auto exact = std::ranges::find(flows, name, &FlowEntry::name); exact != flows.end()) return *exact;
     NameIndex names;
     for (const FlowEntry& entry : flows) names.add(entry.name);
-    if (const auto found = names.find(name)) return flows[*found];
+    if (const auto found = find_in(names, name, directory)) return flows[*found];
     throw BadInput(fmt::format("the plant has no flow {}{}", shown(name), advice(name, names.names())));
 }
 
 FlowChoice::FlowChoice(const Directory& directory, const std::vector<std::string>& names, Removed removed) {
     std::vector<std::string> unknown = take(directory, names);
     if (removed == Removed::too) {
-        Directory ever = with_removed(directory);
-        for (const auto& [flow, name, loop] : directory.last_rows) ever.flows.push_back({name, loop, {flow}});
-        unknown = take(ever, unknown);
+        unknown = take(all_ever(directory), unknown);
         for (const LastRow& row : directory.last_rows) {
             if (loops_.contains(folded(row.loop))) flows_.insert(row.flow);
         }
@@ -49,11 +70,11 @@ std::vector<std::string> FlowChoice::take(const Directory& directory, const std:
     }
     for (const DeviceEntry& device : directory.devices) devices.add(device.name);
     for (const std::string& name : names) {
-        if (const auto flow = flows.find(name)) {
+        if (const auto flow = find_in(flows, name, directory)) {
             flows_.insert(directory.flows[*flow].spec.id);
-        } else if (const auto loop = loops.find(name)) {
+        } else if (const auto loop = find_in(loops, name, directory)) {
             loops_.insert(folded(loops.names()[*loop]));
-        } else if (const auto device = devices.find(name)) {
+        } else if (const auto device = find_in(devices, name, directory)) {
             devices_.insert(directory.devices[*device].address);
         } else {
             unknown.push_back(name);

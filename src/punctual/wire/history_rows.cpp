@@ -38,9 +38,12 @@ void take_dates(HistoryRow& kept, const HistoryRow& copy) {
 }
 
 bool is_copy(const HistoryRow& first, const HistoryRow& second) {
-    if (first.kind != RowKind::arrival || second.kind != RowKind::arrival)
-        return HistoryRow::fields(first) == HistoryRow::fields(second);
-    if (first.payload != second.payload) return false;
+    // Labels are not compared. A gateway labels the rows of a client of 0.3.0, each time that they are sent.
+    if (first.kind != second.kind || first.payload != second.payload) return false;
+    if (first.kind != RowKind::arrival) {
+        return std::tie(first.at, first.uncertainty, first.code, first.text) ==
+               std::tie(second.at, second.uncertainty, second.code, second.text);
+    }
     if (allows_any_time(first) || allows_any_time(second)) return true;
     const auto agree = [](const TimeSpan& one, const TimeSpan& other) {
         return one.overlaps({other.from - most_disagreement, other.to + most_disagreement});
@@ -66,6 +69,8 @@ void add_once(HistoryRows& rows, HistoryRow row) {
     const auto copy = std::ranges::find_if(alike, [&](const HistoryRow& other) { return is_copy(row, other); });
     if (copy != alike.end()) {
         if (row.kind == RowKind::arrival && (copy->code | row.code) == after_clock_step) take_dates(*copy, row);
+        // That copy was stored before the upgrade, and the units may have changed since.
+        if (row.kind != RowKind::arrival && row.payload.label.meaning == Meaning::unstated) *copy = std::move(row);
         return;
     }
     const auto place = std::ranges::upper_bound(alike, row.at, {}, &HistoryRow::at);
