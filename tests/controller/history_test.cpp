@@ -192,6 +192,12 @@ TEST_F(HistoryTest, ACommandWhoseIssuerLeftNoRowHasTheGatewaysRow) {
     EXPECT_EQ(found[2].code, number(CommandOutcome::unknown));
 }
 
+TEST_F(HistoryTest, ASensorsReadingsAreNoCommands) {
+    const History commands = ask({.flow = pressure, .kind = RowKind::command});
+    EXPECT_EQ(commands.rows.size(), 0);
+    EXPECT_EQ(commands.incomplete, "");
+}
+
 TEST_F(HistoryTest, ALimitSaysWhetherThereIsMore) {
     EXPECT_TRUE(ask({.flow = pressure, .limit = rows - 1}).more);
     EXPECT_FALSE(ask({.flow = pressure, .limit = rows}).more);

@@ -156,7 +156,7 @@ void HistoryReader::ask(Instant now, Job job) {
                    within_wire_range(query.to),
                    query.from_serial,
                    static_cast<std::uint32_t>(wanted),
-                   query.kind == RowKind::command};
+                   query.kind == RowKind::command && is_valve(directory_, query.flow)};
     job.asked.clear();
     job.asked_at = now;
     job.replies.clear();
