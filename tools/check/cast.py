@@ -86,6 +86,9 @@ class Cast:
         names += [REVOKED] * bool(self.plan.of_type("revoke")) + self.first_devices
         return names + [MODBUS, MQTT, SCANNER, SUBSCRIBER] * self.plan.bridged + [WRITER] * bool(self.plan.written_flow)
 
+    def log(self, name: str) -> Path:
+        return self.record / "logs" / f"{name}.txt"
+
     def output(self, name: str) -> Path:
         if name in self.applies:
             return self.record / "changes" / f"{name}.json"

@@ -111,7 +111,7 @@ def controller_faults(gateways: list[str], valves: list[str], others: list[Fault
 
 
 def changes(sensors: list[str], valves: list[str], blackouts: list[Fault], random: Random) -> Iterator[Fault]:
-    """Each `apply` has more time than it can take. A device with a new key is started 5 s into it. A tighter deadline
+    """Each `apply` has time to tell the gateways. A device with a new key is started 5 s into it. A tighter deadline
     comes last, since one that is not granted would be tried again by each later `apply`."""
     chosen = random.sample(sensors, 5)
     episodes = [[("remove", chosen[0]), ("return", chosen[0])], [("twin", chosen[1] + TWIN)],

@@ -96,6 +96,9 @@ class Player:
         elif fault.type == "full":
             (self.cast.folder(fault.devices[0]) / "filler").unlink()
         elif fault.type == "apply":
+            # It has done all that is judged here once it waits for the mesh's new key. It says so when it is stopped.
+            if "Waiting for the mesh to take a hop key" in self.cast.log(self.apply_of(fault)).read_text():
+                self.stage.stop(self.apply_of(fault))
             self.stage.kill([self.apply_of(fault)])
             ended = self.cast.output(self.apply_of(fault)).stat().st_mtime - self.zero_unix_s  # It prints as it ends.
         elif fault.type in ("power_off", "stop"):

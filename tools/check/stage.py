@@ -5,6 +5,7 @@ import signal
 import subprocess
 import time
 from collections import Counter
+from contextlib import suppress
 
 from check.cast import Cast
 
@@ -28,7 +29,7 @@ class Stage:
     def start(self, name: str) -> None:
         self.lives[name] += 1
         command = self.cast.command(name, self.lives[name])
-        with open(self.cast.record / "logs" / f"{name}.txt", "a") as log, open(self.cast.output(name), "a") as output:
+        with open(self.cast.log(name), "a") as log, open(self.cast.output(name), "a") as output:
             # The kernel ends each with this script. A session of its own gives a server its own share of the cores.
             self.running[name] = subprocess.Popen(["setpriv", "--pdeathsig", "KILL", *command], stdout=output,
                                                   stderr=log, start_new_session=name not in self.cast.devices)
@@ -42,6 +43,12 @@ class Stage:
 
     def limit_files(self, name: str, size: int) -> None:
         resource.prlimit(self.running[name].pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+
+    def stop(self, name: str) -> None:
+        """Asks it to end, and gives it half a second."""
+        self.send([name], signal.SIGTERM)
+        with suppress(subprocess.TimeoutExpired):
+            self.running[name].wait(0.5)
 
     def kill(self, names: list[str]) -> None:
         names = [name for name in names if name in self.running]
