@@ -2,6 +2,7 @@
 
 #include "controller/bench.hpp"
 #include "punctual/controller/history/note_writer.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::controller_test {
 namespace {
@@ -349,6 +350,34 @@ std::vector<HistoryRow> stored(const Bench& bench, RowKind kind) {
     for (const FakeGateway& gateway : bench.gateways)
         std::ranges::copy_if(gateway.rows, std::back_inserter(rows), [&](const auto& row) { return row.kind == kind; });
     return rows;
+}
+
+TEST(Notes, KnownIssueLoseTheirOrderAcrossControllersOnceTheClocksAreSetBack) {
+    Bench bench;
+    int overtaken = 0;
+    bench.date_step = {.by = 1h};
+    for (const char* name : {"A", "B", "C"}) {
+        const std::array kinds{RowKind::status, RowKind::gateway};
+        const std::array before{stored(bench, kinds[0]), stored(bench, kinds[1])};
+        Seat& seat = bench.add({level}, {.name = name});
+        bench.admit(seat, level);
+        bench.gateways[2].running = false;
+        bench.run_for(5s);
+        bench.gateways[2].running = true;
+        bench.run_for(5s);
+        seat.running = false;
+        for (std::size_t i = 0; i < kinds.size(); ++i) {
+            std::vector<HistoryRow> own = stored(bench, kinds.at(i));
+            std::erase_if(own, [&](const HistoryRow& row) { return std::ranges::count(before.at(i), row) > 0; });
+            ASSERT_FALSE(own.empty()) << name;
+            const Serial first = std::ranges::min(own, {}, &HistoryRow::serial).serial;
+            const auto is_later = [&](const HistoryRow& row) { return row.serial >= first; };
+            overtaken += std::ranges::any_of(before.at(i), is_later) ? 1 : 0;
+        }
+        bench.date_step->by -= 10min;
+        bench.run_for(3s);
+    }
+    expect_known_issue(overtaken, {.right = testing::Eq(0), .at_worst = testing::Le(4)});
 }
 
 TEST(Notes, AreDatedByTheGatewaysWhateverTheControllersClockSays) {
