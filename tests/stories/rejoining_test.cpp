@@ -141,6 +141,32 @@ TEST_P(RejoiningFlow, ACellLeavesAGatewayWhoseAntennaHasFailed) {
     for (const FlowId flow : flows) expect_back(flow, 30s);
 }
 
+// Other gateways soon hear the valves, which keeps them admitted, but their commands still go to the failed one.
+TEST_F(Rejoining, KnownIssueSlowValvesStayAdmittedWhileTheirCommandsGoToAFailedAntenna) {
+    const std::size_t deaf = gateway(0, 0);
+    gateway(1.4, 0);
+    gateway(1.4, 0.1);
+    std::vector<FlowId> valves;
+    for (int place = 0; place < 20; ++place) {
+        valves.push_back(flow(0.5, place / 40.0 - 0.25,
+                              {.direction = Direction::down, .period = 10s, .deadline = 500ms, .q = 0.95}));
+    }
+    constexpr Duration fault = 60s;
+    happens(fault, 1h, event::Obstruct{{deaf}, 120});
+    begin(100s);
+    end();
+    Duration last_promised_miss{};
+    for (const FlowId each : valves) {
+        EXPECT_TRUE(held(each, fault - 5s, fault));
+        for (const auto& message : messages(each)) {
+            const Duration sent = message.sent.time_since_epoch();
+            if (!message.arrived() && held(each, sent, sent))
+                last_promised_miss = std::max(last_promised_miss, sent - fault);
+        }
+    }
+    expect_known_issue(to_seconds(last_promised_miss), {.right = testing::Le(2), .at_worst = testing::Le(8)});
+}
+
 /// The bits say which of the six wires among four gateways are cut, and the time says when.
 class CutWires : public Rejoining, public testing::WithParamInterface<std::tuple<int, int>> {};
 

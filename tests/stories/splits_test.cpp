@@ -130,6 +130,30 @@ TEST_F(Splits, KnownIssueARestartedValveObeysAndThenLosesCommands) {
     expect_known_issue(to_seconds(gap), {.right = testing::Lt(0.9), .at_worst = testing::Lt(4)});
 }
 
+// It takes the gateway that has the valve's way down, so each is split off in turn.
+TEST_F(Splits, KnownIssueAStandbyThatWasSplitOffWithOneGatewayOustsThePrimaryAtTheHeal) {
+    for (std::size_t index = 0; index < majority; ++index) gateway(0, 0.1 * static_cast<double>(index));
+    trial.standby = true;
+    const FlowId valve = flow(0.8, 0, {.direction = Direction::down, .period = 100ms, .deadline = 200ms, .q = 0.9});
+    sim::Simulation& simulation = begin(130s);
+    int ousted = 0;
+    for (const std::size_t lone : simulation.gateways()) {
+        const Duration heal = 42s + static_cast<int>(lone) * 35s;
+        run_until(heal - 12s);
+        sim::Network::Sides sides{{&simulation.controller().port(), 0}, {&run().standby().port(), 1}};
+        for (const std::size_t index : simulation.gateways())
+            sides[&simulation.gateway(index).port()] = index == lone ? 1 : 0;
+        const std::size_t partition = simulation.network().partition(sides);
+        run_until(heal);
+        simulation.network().heal(partition);
+        run_until(heal + 5s);
+        const bool was_working = held(valve, heal - 1s, heal - 1ms) && arrived(valve, heal - 4s, heal - 1s) > 0.9;
+        ousted += was_working && !held(valve, heal, heal + 5s) ? 1 : 0;
+    }
+    end();
+    expect_known_issue(ousted, {.right = 0, .at_worst = testing::Le(2)});
+}
+
 TEST_F(Splits, KnownIssueEachSidePlansForTheOthersDevices) {
     gateways_apart(5);
     std::vector<FlowId> sensors;
