@@ -146,8 +146,10 @@ TEST_F(Rejoining, KnownIssueSlowValvesStayAdmittedWhileTheirCommandsGoToAFailedA
     const std::size_t deaf = gateway(0, 0);
     gateway(1.4, 0);
     gateway(1.4, 0.1);
+    constexpr int count = 20;
     std::vector<FlowId> valves;
-    for (int place = 0; place < 20; ++place) {
+    valves.reserve(count);
+    for (int place = 0; place < count; ++place) {
         valves.push_back(flow(0.5, place / 40.0 - 0.25,
                               {.direction = Direction::down, .period = 10s, .deadline = 500ms, .q = 0.95}));
     }
