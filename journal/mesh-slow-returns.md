@@ -44,8 +44,19 @@ At 6e4052f7, 12 of the 300 seeds from 3,300,001 fail. A model traced eleven, and
 The commit "Keep owed plans, and let new repeaters find weak devices" has fixes, tests and journal entries for all but the fifth, and what was tried for the crash of a loaded relay.
 It was undone because seed 6657 then leaves a flow with D = 30 ms as `path_too_slow`. An early form failed 9 of the same 300 seeds, which is no clear gain. Its scoreboard was not run.
 
+## A third count
+
+At 7e574e26, 48 of the 1,193 seeds from 2,000,001 fail in this way, or one in 25. Seven of them are `stuck`. One more seed showed [a loss that history hid](bugs/slow-new-disks-hide-a-loss.md), and none broke any other rule.
+The 48 were not traced. The first ten fail alike at 1f756eb5, before [heavy marked sensors sent again](bugs/heavy-marked-sensor-stays-shed.md).
+
+| failure | the flow's cause, with the number of seeds |
+|---|---|
+| `not_readmitted` alone | `path_too_slow` 18, `busy_relay` 6, `missing` 4, `device_silent` 3, `no_route` 3, `budget_spent` 2, `on_trial` 2, `shed` 2, `weak_link` 1 |
+| `stuck` | `budget_spent` 3, `never_heard` 1, `other_controller` 1, `path_too_slow` 1, `shed` 1 |
+
 ## What is left
 
+- The planner goes on without an appointment that it has allotted and can't place. In seed 1000063 that halves a relay's room.
 - The planner does not know which flows its last plan held. Keeping a plan that worked, across epochs too, would remove the commonest cause. Planning by bounds [did not](mesh-after-faults.md#what-failed).
 - A flow with q = 0.999 and 120 ms seldom fits even one hop, since Chernoff's bound at the mesh's fixed theta adds 114 ms. In seed 3100255 every reading was on time.
 - After the crash of a loaded relay, some children bridge the loss and put off their report, although the bridge sheds their flows. Those that do report are patched onto a relay with one appointment. The whole plan that would end this takes 14 s to deliver, and each further patch voids it.
