@@ -47,6 +47,15 @@ TEST(ArrivalMemory, OfAPeerHasWhatAGatewayForgetsAsItRestarts) {
     EXPECT_TRUE(peer.arrivals[0].is_copy);
 }
 
+TEST(ArrivalMemory, TakesNoCopyForLaterBecauseItCameLate) {
+    const wire::LastArrival late_copy{.serial = 4, .sent_after = Instant{2min}, .is_copy = true};
+    for (const bool is_copy : {false, true}) {
+        const wire::LastArrival last{.serial = 5, .sent_after = Instant{1min}, .is_copy = is_copy};
+        EXPECT_FALSE(late_copy.supersedes(last));
+        EXPECT_TRUE(last.supersedes(late_copy));
+    }
+}
+
 TEST(ArrivalMemory, GoesBySerialsUnlessTheyHaveGoneBack) {
     const wire::LastArrival held{.serial = 5, .sent_after = Instant{1min}};
     EXPECT_FALSE((wire::LastArrival{.serial = 4, .sent_after = Instant{61s}}).supersedes(held));
