@@ -193,11 +193,15 @@ struct End final : WireHost {
         link = id;
         peer = other;
         log.emplace_back("up");
+        if (throws) throw std::domain_error("up");
     }
     void on_link_message(Instant /*now*/, LinkId /*id*/, ByteView message) override {
         log.emplace_back(message.begin(), message.end());
     }
-    void on_link_down(Instant /*now*/, LinkId /*id*/) override { log.emplace_back("down"); }
+    void on_link_down(Instant /*now*/, LinkId /*id*/) override {
+        log.emplace_back("down");
+        if (throws) throw std::domain_error("down");
+    }
     void say(std::string_view text) { wire.send(link, view(std::vector<std::uint8_t>(text.begin(), text.end()))); }
 
     Waker waker;
@@ -205,6 +209,7 @@ struct End final : WireHost {
     LinkId link{};
     Peer peer;
     std::vector<std::string> log;
+    bool throws = false;  ///< As a link comes or goes.
 };
 
 class Wires : public testing::Test {
@@ -237,6 +242,28 @@ TEST_F(Wires, TakeRightsFromTheCertificate) {
     EXPECT_EQ(client.peer.gateway, Address{7});
     EXPECT_TRUE(gateway.peer.may_read);
     EXPECT_FALSE(gateway.peer.may_command || gateway.peer.gateway);
+}
+
+TEST_F(Wires, GoOnAfterTheirHostHasThrownAtALinksComingOrGoing) {
+    const auto told_despite_throws = [&](std::size_t count) {
+        for (;;) {
+            try {
+                return told(client, count);
+            } catch (const std::domain_error&) {
+                continue;
+            }
+        }
+    };
+    client.throws = true;
+    for (int i = 0; i < 2; ++i) dial_as(net::Rights::reader);
+    ASSERT_TRUE(told_despite_throws(2) && told(gateway, 2));
+    gateway.say("word");
+    ASSERT_TRUE(told_despite_throws(3));
+    EXPECT_EQ(client.log.back(), "word");
+
+    for (const LinkId id : {LinkId{1}, LinkId{2}}) client.wire.close(id);
+    ASSERT_TRUE(told_despite_throws(7));
+    EXPECT_EQ(std::ranges::count(client.log, "up"), 4);
 }
 
 /// The fixture's client is a second gateway here.

@@ -70,11 +70,11 @@ void LinkWire::accept(std::unique_ptr<net::Link> link) {
     const Peer peer = peer_of(link->peer().value());
     const std::size_t most = peer.may_command ? max_links : max_links_for_readers;
     if (!peer.gateway && !peer.administrator && (!peer.may_read || connections_.size() >= most)) return;
-    const LinkId id{last_id_ + 1};
+    const LinkId id{++last_id_};
     net::Link& kept = *(accepted_[id] = std::move(link));
     kept.start({[this, id](ByteView message) { on_message(id, message); },
                 [this, id](const std::string& /*reason*/) { on_close(id); }});
-    add(kept, false, [this, id] { on_close(id); });
+    add(id, kept, false, [this, id] { on_close(id); });
 }
 
 void LinkWire::dial(net::Connector connector) {
@@ -83,7 +83,8 @@ void LinkWire::dial(net::Connector connector) {
     dialer = std::make_unique<net::Dialer>(
         waker_.loop(), std::move(connector),
         net::Dialer::Handlers{[this, id, &dialer] {
-                                  *id = add(*dialer->link(), true, [&dialer] { dialer->drop("closed from this end"); });
+                                  *id = LinkId{++last_id_};
+                                  add(*id, *dialer->link(), true, [&dialer] { dialer->drop("closed from this end"); });
                               },
                               [this, id](ByteView message) { on_message(*id, message); },
                               [this, id] { on_close(*id); }});
@@ -127,13 +128,11 @@ void LinkWire::keep_one(LinkId newest) {
     }
 }
 
-LinkId LinkWire::add(net::Link& link, bool dialled, std::function<void()> hang_up) {
-    const LinkId id{++last_id_};
+void LinkWire::add(LinkId id, net::Link& link, bool dialled, std::function<void()> hang_up) {
     connections_[id] =
         std::make_unique<Connection>(Connection{peer_of(link.peer().value()), &link, std::move(hang_up), dialled});
     keep_one(id);
     if (!connections_[id]->doomed && !cut_off_(connections_[id]->peer)) release(id);
-    return id;
 }
 
 void LinkWire::hold(std::function<bool(const Peer&)> cut_off) {
@@ -209,6 +208,8 @@ void LinkWire::close(LinkId id) {
 
 void LinkWire::close_doomed() {
     for (const LinkId id : ids_where(connections_, [](const Connection& connection) { return connection.doomed; })) {
+        // If the host throws as it is told of this one, the next turn goes on with the rest.
+        closer_.set_after(0us);
         const Connection& connection = *connections_.at(id);
         if (connection.link == nullptr) {
             on_close(id);

@@ -52,7 +52,7 @@ private:
         net::MachineTime heard_at;
     };
 
-    LinkId add(net::Link& link, bool dialled, std::function<void()> hang_up);
+    void add(LinkId id, net::Link& link, bool dialled, std::function<void()> hang_up);
     [[nodiscard]] std::vector<LinkId> links_to(const std::string& gateway) const;
     /// Closes the link, or the others to its gateway.
     void keep_one(LinkId newest);
