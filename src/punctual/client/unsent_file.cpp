@@ -15,6 +15,7 @@ namespace fs = std::filesystem;
 constexpr std::string_view extension = ".unsent";
 /// The file is written anew once it has so many rows that are confirmed.
 constexpr std::size_t most_needless_rows = 10'000;
+constexpr std::size_t most_queued_bytes = std::size_t{1} << 20;
 
 /// A file is a series of these. The last may be torn.
 struct Record {
@@ -90,21 +91,47 @@ void UnsentFile::start(BackgroundWrite& thread, std::function<void()> write) {
     });
 }
 
+bool UnsentFile::Queue::add(const std::string& more) {
+    const std::scoped_lock lock(mutex);
+    text += more;
+    return !std::exchange(has_writer, true);
+}
+
+std::string UnsentFile::Queue::take() {
+    const std::scoped_lock lock(mutex);
+    has_writer = !text.empty();
+    return std::exchange(text, {});
+}
+
 void UnsentFile::add(const Rows& changes, Duration patience) {
     if (path_.empty()) return;
-    const bool is_free = write_.is_done(waiting_.empty() ? patience : 0s);
-    waiting_.insert(waiting_.end(), changes.begin(), changes.end());
-    if (!is_free) return;
-    rows_in_file_ += waiting_.size();
-    start(write_, [path = path_, record = Record{plant_, std::exchange(waiting_, {})}] {
-        append(path, host::setup_text(record));
+    rows_in_file_ += changes.size();
+    const bool is_free = write_.is_done();
+    if (!queue_->add(host::setup_text(Record{plant_, changes}))) return;
+    const auto has_begun = std::make_shared<std::promise<void>>();
+    const std::future<void> begun = has_begun->get_future();
+    write_.start([path = path_, queue = queue_, lacks_rows = lacks_rows_, has_begun] {
+        has_begun->set_value();
+        for (std::string text; !(text = queue->take()).empty();) {
+            try {
+                append(path, text);
+            } catch (const std::system_error&) {
+                *lacks_rows = true;
+            }
+        }
     });
-    write_.is_done(patience);
+    if (!is_free) return;
+    begun.wait_for(patience);
+    write_.is_done(std::min(patience, disk_patience));
 }
 
 void UnsentFile::keep(const Rows& unsent) {
     if (path_.empty()) return;
-    if (!std::exchange(waiting_, {}).empty()) *lacks_rows_ = true;
+    // A disk that hangs must not fill the memory.
+    if (const std::scoped_lock lock(queue_->mutex); queue_->text.size() > most_queued_bytes) {
+        queue_->text.clear();
+        *lacks_rows_ = true;
+    }
     if (!write_.is_done()) return;
     plant_ = PlantTag::of(credential_);
     const bool lacked_rows = lacks_rows_->exchange(false);
