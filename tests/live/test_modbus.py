@@ -7,8 +7,11 @@ import socket
 import struct
 import subprocess
 import time
+from pathlib import Path
+from unittest import mock
 
-from live_plant import FLOWS, LiveTest, children_of, eventually, state_of
+from known_issue import equal_to, expect_known_issue
+from live_plant import FLOWS, GATEWAYS, LiveTest, children_of, eventually, state_of
 
 NONE, GOOD, DEGRADED, STALE, FAULT = range(5)
 
@@ -223,6 +226,25 @@ class Modbus(LiveTest):
         addresses = self.register_map()
         self.await_quality(addresses["PT-1.PV"], GOOD)
         self.assertIn("Gateway path unavailable", self.write(addresses["PV-1.OUT"], "7"))
+
+    def test_known_issue_the_first_write_moves_a_valve_with_a_slow_flash(self) -> None:
+        state = self.provision()
+        self.enterContext(mock.patch.dict(os.environ, PUNCTUAL_STATE=str(state)))
+        self.start("air", self.plant, "--folder", state / "air")
+        for name in GATEWAYS:
+            self.start("gateway", state / "gateways" / name)
+        self.start("devices", state / "devices", "PT-1", "PT-2", "PT-3")
+        syncs = "fsync,fdatasync"
+        self.start("-D", "-f", "--seccomp-bpf", "-o", os.devnull, "-e", f"trace={syncs}",
+                   "-e", f"inject={syncs}:delay_exit=600ms", os.environ["PUNCTUAL"], "devices",
+                   state / "devices", "PV-1", program=Path("strace"))
+        self.serve("--allow-writes")
+        valve = self.register_map()["PV-1.OUT"]
+        eventually(lambda: self.write(valve, "1") == "")
+        time.sleep(1)
+        eventually(lambda: self.write(valve, "2") == "" and self.look(valve)[0] == 2)
+        values = {row["value"] for row in self.attempt("history", "PV-1.OUT", "--kind", "receipts")}
+        expect_known_issue(values, right=equal_to({1, 2}), at_worst=equal_to({2}))
 
     def test_a_full_server_drops_idle_connections_before_new_ones(self) -> None:
         self.start("run", self.plant)
