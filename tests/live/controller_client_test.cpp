@@ -50,6 +50,39 @@ TEST(ControllerClient, StatusAllowsForTheTimeInWhichTheProcessDidNotRun) {
     EXPECT_EQ(plant.status(sensor).state, FlowState::refused);
 }
 
+TEST(ControllerClient, TimeGoesOnInsideAListener) {
+    struct Slow final : ControlListener {
+        void on_command_result(const CommandResult& result) override {
+            if (std::exchange(last_issued, result.issued) != never) return;
+            const Instant before = plant->now();
+            clock.ahead += 60s;
+            EXPECT_GE(plant->now(), before + 60s);
+            EXPECT_EQ(plant->status(FlowId{1}).state, FlowState::refused);
+            plant->send(result.flow, result.payload);
+        }
+        JumpingClock clock;
+        ControllerClient* plant = nullptr;
+        Instant last_issued = never;
+    } slow;
+    constexpr FlowId valve{0};
+    const Directory directory{.devices = {{"PV-1", Address{4}, Role::actuator}},
+                              .flows = {{"PV-1.OUT", "", {valve, Address{4}, Direction::down, 1s, 1s, 60ms, 0.9}},
+                                        {"PV-1.PV", "", {FlowId{1}, Address{4}, Direction::up, 1s, 1s, 60ms, 0.9}}}};
+    const Access access{.credential = net::issue(net::make_authority(), {"controller", net::Rights::commander})};
+    net::Loop loop;
+    ControllerClient plant(loop, access, {.directory = directory, .clock = &slow.clock});
+    slow.plant = &plant;
+    plant.subscribe(slow);
+    plant.open(FlowId{1});
+    const Instant start = plant.now();
+    plant.send(valve, value_payload(1, 5));
+
+    plant.at_once([&](Instant now) { EXPECT_GE(now, start + 60s); });
+
+    EXPECT_GE(slow.last_issued, start + 60s);
+    EXPECT_NE(slow.last_issued, never);
+}
+
 TEST(ControllerClient, WorkAtOnceIsNotDatedBeforeWhatListenersWereTold) {
     struct Slow final : ControlListener {
         void on_command_result(const CommandResult& /*result*/) override {

@@ -120,6 +120,34 @@ TEST_F(Observers, AWatcherThatStalledStillHearsOfARealMark) {
     EXPECT_EQ(seen.of[sensor].back().reason, stated.of[sensor].back().reason);
 }
 
+TEST_F(Observers, ThatHearOneGatewayOfThreeGetTheControllersMarksAtOnce) {
+    for (int i = 0; i < 18; ++i)
+        builder.add_flow(builder.add_device(Role::sensor, {-3, 1. + i / 2.}), {.period = 1s, .deadline = 1s, .q = 0.9});
+    begin();
+    std::array<Told, 3> watchers;
+    for (std::size_t heard = 0; heard < watchers.size(); ++heard) {
+        sim::ControllerNode& watcher =
+            join({.name = "watch" + std::to_string(heard), .role = ControllerRole::observer, .mirror = true},
+                 watchers.at(heard));
+        std::ignore = simulation->network().partition({{&watcher.port(), 0},
+                                                       {&simulation->gateway((heard + 1) % 3).port(), 1},
+                                                       {&simulation->gateway((heard + 2) % 3).port(), 1}});
+    }
+    simulation->run_for(15s);
+    // Only the controller knows of these marks.
+    simulation->controller().act([](ControlPort& port) {
+        for (const FlowEntry& flow : port.directory().flows) {
+            if (flow.spec.direction == Direction::up) dynamic_cast<Controller&>(port).queued(flow.spec.id, 1000);
+        }
+    });
+    simulation->run_for(400ms);
+    ASSERT_GT(stated.of.size(), 10);
+    for (Told& watcher : watchers) {
+        for (const auto& [flow, statuses] : stated.of)
+            EXPECT_EQ(watcher.of.at(flow).back().state, statuses.back().state);
+    }
+}
+
 TEST_F(Observers, AFlowThatReturnsIsNotAdmittedOnItsKeepersWordFromBefore) {
     begin();
     sim::ControllerNode& watcher = observe(true);

@@ -70,7 +70,9 @@ void MqttPublisher::on_reading(const Reading& reading) {
     const Duration age = reading.handed_over - reading.sent_after;
     const Duration life = stale_after(tag->format.flow());
     // The time of day may have been stepped since the controller last read it.
-    const UtcTime sampled = time_of_day_() - (port_.now() - reading.sent_after);
+    // It is read first, so that a pause between the two readings makes no value younger.
+    const UtcTime today = time_of_day_();
+    const UtcTime sampled = today - (port_.now() - reading.sent_after);
     const Values values = tag->format.unpack(reading.payload);
     Json json{{"flow", tag->name},
               {"value", nullptr},

@@ -20,7 +20,8 @@ namespace {
 
 /// How late a process without real-time priority may wake on a loaded machine.
 constexpr Duration scheduling_delay = 20ms;
-/// How long a change of state waits for its file. While no gateway answers, no reading waits behind it.
+/// How long a change of state waits for the thread that writes its file. While no gateway answers, no reading waits
+/// behind it.
 constexpr Duration file_patience = 2ms;
 constexpr Duration file_patience_when_cut_off = 100ms;
 constexpr Duration wait_for_others = 1s;
@@ -64,7 +65,10 @@ struct ControllerClient::Parts final : ControlListener {
           handshakes(loop, 250ms, [this] { controller.set_handshake_refusal(handshake_refusal(wire)); }),
           time_of_day(
               loop, 1s,
-              [this] { waker.enter([this](Instant now) { controller.set_time_of_day(now, net::utc_now()); }); }),
+              [this] {
+                  // Read first, so that a pause in between makes no reading seem younger.
+                  waker.enter([this, today = net::utc_now()](Instant now) { controller.set_time_of_day(now, today); });
+              }),
           seen_file(access),
           unsent_file(access, !observer),
           keeping(loop, 1s, [this] {
@@ -99,13 +103,23 @@ struct ControllerClient::Parts final : ControlListener {
 
     /// Makes one of the application's calls, from inside which no listener is called.
     void call(const std::function<void()>& work) {
-        if (waker.inside()) return work();
+        if (waker.inside()) return stand_still(work);
         waker.enter_quietly([&](Instant now) {
             controller.advance(now);
             work();
         });
     }
 
+    /// From inside the controller: does `work` at one reading of the clock, which is fresh unless time stands already.
+    void stand_still(const std::function<void()>& work) {
+        if (stands_still) return work();
+        controller.catch_up();
+        stands_still = true;
+        const std::unique_ptr<bool, void (*)(bool*)> done(&stands_still, [](bool* stands) { *stands = false; });
+        work();
+    }
+
+    bool stands_still = false;
     net::Identity identity;
     bool observer;
     host::Waker waker;
@@ -186,16 +200,18 @@ bool ControllerClient::ask_last_arrivals(Address gateway, wire::OnLastArrivals a
 }
 
 void ControllerClient::at_once(const std::function<void(Instant)>& work) {
-    if (parts_->waker.inside()) return work(now());
+    const auto at_one_instant = [&] { parts_->stand_still([&] { work(now()); }); };
+    if (parts_->waker.inside()) return at_one_instant();
     parts_->waker.enter([&](Instant fresh) {
         parts_->controller.on_wakeup(fresh);
         // The clock has moved on with each listener that was called.
-        work(now());
+        parts_->controller.advance(now());
+        at_one_instant();
     });
 }
 
 Instant ControllerClient::now() const {
-    return parts_->waker.inside() ? parts_->controller.now() : parts_->waker.clock().now();
+    return parts_->stands_still ? parts_->controller.now() : parts_->waker.clock().now();
 }
 
 const Directory& ControllerClient::directory() const { return parts_->controller.directory(); }

@@ -44,6 +44,8 @@ void Controller::on_wakeup(Instant now) {
 
 void Controller::advance(Instant now) { logic_->advance(now); }
 
+void Controller::catch_up() { logic_->catch_up_for_listener(); }
+
 Instant Controller::next_wakeup() const { return logic_->next_wakeup(); }
 
 void Controller::set_time_of_day(Instant now, UtcTime time_of_day) {

@@ -58,6 +58,8 @@ public:
     void on_wakeup(Instant now);
     /// As `on_wakeup`, but calls no listener. If callbacks are waiting, `next_wakeup` is then due at once.
     void advance(Instant now);
+    /// The same for a call from inside a listener, which may have taken time. Elsewhere it does nothing.
+    void catch_up();
     [[nodiscard]] Instant next_wakeup() const;
     /// Call it now and then, to follow corrections of the time of day. It only labels readings and history.
     void set_time_of_day(Instant now, UtcTime time_of_day);

@@ -24,6 +24,8 @@ constexpr int rounds_at_once = 4;
 constexpr Duration rest_between_rounds = 1ms;
 // After a listener has taken this long, it is worth looking through all the notices that wait.
 constexpr Duration blocking = 1ms;
+// So many gateways are sent each of a keeper's statuses, since each passes them on to all observers.
+constexpr int status_copies = 2;
 // After a break, the gateways' answers come one after another.
 constexpr Duration all_answer_within = 1s;
 // With the age of the last answer before it, a pause this long can outlast the gateways' lease.
@@ -81,7 +83,7 @@ Controller::Logic::Logic(Instant now, const ControllerConfig& config, const Dire
     if (config.mirror && around.observer()) mirror_.emplace(now);
 }
 
-void Controller::Logic::advance(Instant now) {
+void Controller::Logic::move_clock(Instant now) {
     around.thawing = now - around.now > control::notice;
     if (now - around.now > long_stall) {
         around.stall = now - around.now;
@@ -91,6 +93,10 @@ void Controller::Logic::advance(Instant now) {
     if (next_gateway_review_ <= around.now) review_gateways();
     flows.review_due();
     around.thawing = false;
+}
+
+void Controller::Logic::advance(Instant now) {
+    move_clock(now);
     if (next_beat_ <= around.now) beat();
     claims_.send_urgent();
     if (std::exchange(reviewed_takeover_, around.took_over) != around.took_over) flows.review_all();
@@ -134,6 +140,7 @@ void Controller::Logic::handle(GatewayLink& from, const wire::Pulse& pulse) {
     from.date = pulse.date;
     from.date_error = pulse.date_error;
     from.date_steps = pulse.date_steps;
+    from.wants_statuses = pulse.wants_statuses;
     if (around.gateways.on_pulse(around.now, from, pulse)) flows.on_return();
     if (around.gateways.has_read_past() != had_read && around.gateway_trouble == Cause::none) {
         flows.save_all();
@@ -409,7 +416,10 @@ void Controller::Logic::beat() {
     disk_evidence_.beat();
     if (const auto other = around.gateways.other_lists(around.now)) put_in_force(*other);
     send_proposal();
-    if (mirror_) review_mirror();
+    if (mirror_) {
+        review_mirror();
+        ask_for_statuses();
+    }
     if (around.observer()) return;
     const bool is_back = watch_majority();
     if (around.others.review(around.now, majority_since_)) flows.review_all();
@@ -476,7 +486,24 @@ void Controller::Logic::send_statuses() {
         if (found->awaits_change() && found->spec().direction == Direction::up)
             stated.change_waiting = now.change_waiting;
     }
-    if (!statuses.flows.empty()) around.gateways.send_dated(around.now, 2, statuses);
+    if (statuses.flows.empty()) return;
+    around.gateways.send_dated(around.now, status_copies, statuses);
+    for (const GatewayLink& link : around.gateways.all()) {
+        if (!link.wants_statuses || !link.answering(around.now)) continue;
+        statuses.sent_after = link.clock.earliest_there(around.now);
+        around.gateways.send(link.link, statuses);
+    }
+}
+
+void Controller::Logic::ask_for_statuses() {
+    const auto is_prompt = [this](const GatewayLink& link) { return link.prompt(around.now); };
+    const auto listed = std::ranges::count(directory.devices, Role::gateway, &DeviceEntry::role);
+    if (listed - std::ranges::count_if(around.gateways.all(), is_prompt) < status_copies) return;
+    // Always the same ones, or each would soon ask.
+    int asked = 0;
+    for (const GatewayLink& link : around.gateways.all()) {
+        if (is_prompt(link) && ++asked <= status_copies) around.gateways.send(link.link, wire::StatusesWanted{});
+    }
 }
 
 FlowStatus Controller::Logic::status(FlowId id) const {
@@ -600,17 +627,23 @@ control::ReadingFlow* Controller::Logic::withhold(control::Notice& notice, Insta
     return found;
 }
 
-void Controller::Logic::catch_up(Instant now) {
+void Controller::Logic::catch_up_for_listener() {
+    if (const Instant fresh = around.config.clock.since(around.now); telling_ && fresh > around.now)
+        catch_up(fresh, true);
+}
+
+void Controller::Logic::catch_up(Instant now, bool in_listener) {
     // No rule may be applied while readings that have expired still count as on time.
     std::vector<control::Flow*> missed;
     if (now > around.now + blocking) {
-        for (const auto untold : {std::span(being_told_).subspan(next_notice_), std::span(around.notices)}) {
+        const std::size_t first = std::min(next_notice_ + (in_listener ? 1 : 0), being_told_.size());
+        for (const auto untold : {std::span(being_told_).subspan(first), std::span(around.notices)}) {
             for (control::Notice& notice : untold) {
                 if (control::Flow* found = withhold(notice, now)) missed.push_back(found);
             }
         }
     }
-    advance(now);
+    in_listener ? move_clock(now) : advance(now);
     for (control::Flow* each : missed) flows.review(*each);
 }
 

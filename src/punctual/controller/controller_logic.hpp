@@ -20,6 +20,7 @@ public:
 
     /// Moves the clock on and does all that has come due, so that old news never revives a lapsed promise.
     void advance(Instant now);
+    void catch_up_for_listener();
     void on_link_up(LinkId link, Address gateway);
     void on_link_down(Instant now, LinkId link);
     void on_message(LinkId link, ByteView bytes);
@@ -77,6 +78,7 @@ private:
     void watch_gateways();
     void review_mirror();
     void send_statuses();
+    void ask_for_statuses();
     /// Returns true if a majority of the gateways has just begun to answer.
     bool watch_majority();
     /// A standby writes the status of each flow that no keeper has open.
@@ -93,7 +95,11 @@ private:
     /// Counts a reading that has expired as a miss, once, and then returns its flow.
     control::ReadingFlow* withhold(control::Notice& notice, Instant now);
     /// As `advance`, between two calls of listeners.
-    void catch_up(Instant now);
+    /// `in_listener`, the notice that is being told is not withheld, and there is no beat, which might replace the
+    /// directory that the listener is reading.
+    void catch_up(Instant now, bool in_listener = false);
+    /// The part of `advance` that brings flows' states up to date.
+    void move_clock(Instant now);
 
     Instant next_beat_;
     Instant next_culprit_review_ = control::long_ago;

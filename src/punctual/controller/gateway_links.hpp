@@ -25,7 +25,8 @@ struct GatewayLink {
     bool ready = false;
     Instant ready_at;  ///< When it was last known to be, or when the link came up.
     WireLag lag;
-    bool parting = false;  ///< As in `wire::Pulse`.
+    bool parting = false;         ///< As in `wire::Pulse`.
+    bool wants_statuses = false;  ///< Likewise.
     bool has_heard_devices = false;
     bool gave_lists = false;
     bool gave_checkpoints = false;

@@ -24,6 +24,7 @@ public:
         std::shared_ptr<HistorySearch> history;
         Instant heard_at;
         Instant claimed_at = Instant::min();
+        Instant wanted_statuses_at = Instant::min();
         Instant close_at;     ///< Never, while it has a place.
         std::string refusal;  ///< Why it is turned away.
         bool saving = false;  ///< By its last word, it sends this gateway each of its checkpoints.
@@ -80,6 +81,10 @@ public:
         }
     }
 
+    [[nodiscard]] bool want_statuses(Instant now) const {
+        return std::ranges::any_of(clients_,
+                                   [now](const Client& client) { return client.wanted_statuses_at > now - 1s; });
+    }
     /// To every observer that listens.
     void show(Instant now, const wire::Statuses& statuses) {
         wire::Statuses dated = statuses;

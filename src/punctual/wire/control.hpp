@@ -68,10 +68,11 @@ struct Pulse {
     Duration largest_step{};           ///< The largest that any gateway is known to have seen.
     /// It is stopping in order, and may be back in a moment. It adds no controller to `stopped` any more.
     bool parting = false;
+    bool wants_statuses = false;  ///< One of its clients has lately sent `StatusesWanted`.
     static auto fields(auto& self) {
         return std::tie(self.beat, self.ready, self.trouble, self.disk, self.stopped, self.load, self.mark,
                         self.running_for, self.date, self.date_error, self.peers_marks, self.renewal_warning,
-                        self.date_steps, self.largest_step, self.parting);
+                        self.date_steps, self.largest_step, self.parting, self.wants_statuses);
     }
 };
 
@@ -199,6 +200,11 @@ struct Statuses {
     std::vector<StatedStatus> flows;
     Instant sent_after;
     static auto fields(auto& self) { return std::tie(self.keeper, self.flows, self.sent_after); }
+};
+
+/// From an observer, at each beat while it hears too few gateways to be sure of one of the two that get `Statuses`.
+struct StatusesWanted {
+    static auto fields(auto& /*self*/) { return std::tie(); }
 };
 
 /// A flow's miss budget, for whoever is in charge of it next.
@@ -368,9 +374,9 @@ struct DirectoryUpdate {
     static auto fields(auto& self) { return std::tie(self.directory, self.made_from, self.is_released); }
 };
 
-using ToGateway =
-    std::variant<Hello, ClockBeat, Command, Claims, Checkpoints, Notes, HistoryRequest, DirectoryUpdate, Grants,
-                 Statuses, CheckpointsKept, CheckpointsWithheld, CheckpointsWanted, LinksWanted, LastArrivalsWanted>;
+using ToGateway = std::variant<Hello, ClockBeat, Command, Claims, Checkpoints, Notes, HistoryRequest, DirectoryUpdate,
+                               Grants, Statuses, CheckpointsKept, CheckpointsWithheld, CheckpointsWanted, LinksWanted,
+                               LastArrivalsWanted, StatusesWanted>;
 using ToController =
     std::variant<Pulse, Evidence, Claims, Checkpoints, NotesKept, HistoryReply, DirectoryUpdate, StillSearching,
                  Statuses, CheckpointsKept, Custody, CheckpointsOffered, ClaimsEcho, LinkPage, Fences, LastArrivals>;
