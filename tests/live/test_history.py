@@ -104,7 +104,10 @@ class History(ServingTest):
         controller = self.start_controller()
         self.finish(run, interrupt=True)
         assert controller.stdout
-        next(event for event in map(json.loads, controller.stdout) if event.get("state") == "degraded")
+        # They come in either order.
+        awaited = {"degraded", "lost"}
+        while awaited:
+            awaited.discard(json.loads(controller.stdout.readline()).get("state"))
         controller.kill()
         (unsent,) = self.state.glob("clients/*/*.unsent")
         killed = datetime.now(UTC).isoformat()
