@@ -63,6 +63,19 @@ class CopiedState(SpreadTest):
         self.spread()
         self.punctual("renew", "hop-key", "--state", shutil.copytree(self.state, self.scratch / "copy"))
 
+    def test_a_drill_does_not_reach_the_real_plant_even_at_its_addresses(self) -> None:
+        self.spread()
+        client = self.punctual("credential", "historian").strip()
+        copy = shutil.copytree(self.state, self.scratch / "copy")
+        (copy / "drill").touch()
+        self.punctual("credential", "historian", "--revoke", "--state", copy, status=1)
+        self.assertIn("not part of this drill", self.punctual("watch", "--for", "1", "--state", copy, status=3))
+        # It has the revoked name, and is at the address of a real one.
+        self.stop_gateways("GW-1")
+        self.start("gateway", copy / "gateways/GW-1")
+        self.punctual("watch", "--for", "5")
+        self.assertTrue(self.readings("--access", client))
+
     def test_a_backup_from_before_a_renewal_issues_a_valid_credential(self) -> None:
         library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
         with mock.patch.dict(os.environ, LD_PRELOAD=str(library), FAKETIME="-800d", FAKETIME_DONT_FAKE_MONOTONIC="1"):

@@ -53,6 +53,20 @@ class RetiredAuthority(SpreadTest):
         eventually(lambda: "GW-1 says" in self.punctual("history", status=3))
         self.assertFalse(takes_calls("GW-1", old))
 
+    def test_one_that_an_earlier_release_has_retired_stays_so(self) -> None:
+        self.finish(self.run_plant(), interrupt=True)
+        self.back_up()
+        run = self.run_plant()
+        self.punctual(*AUTHORITY)
+        self.finish(run, interrupt=True)
+        # Releases up to 0.3.0 kept no record of it.
+        for record in list(self.scratch.rglob("oldest.authority-*")):
+            record.unlink()
+        self.finish(self.run_plant(), interrupt=True)
+        self.restore()
+        self.assertIn("has been retired", self.punctual("provision", self.plant, "--addresses", self.write_addresses(),
+                                                        "--state", self.state, status=2))
+
     def test_a_backup_from_before_an_unfinished_renewal_begins_a_later_one(self) -> None:
         self.spread()
         self.back_up()

@@ -4,7 +4,7 @@ import signal
 from collections.abc import Callable
 from pathlib import Path
 
-from live_plant import FLOWS, GATEWAYS, eventually
+from live_plant import DEVICES, FLOWS, GATEWAYS, eventually
 from spread_plant import SpreadTest
 
 
@@ -128,6 +128,42 @@ class RetiredKeys(SpreadTest):
         self.punctual("renew")
         eventually(self.readings)
         self.assertFalse(self.readings("--access", client))
+
+    def test_gateways_that_are_all_restored_hear_no_transmitter_that_was_replaced_since(self) -> None:
+        self.spread()
+        head, *rows = DEVICES.splitlines()
+        (self.plant / "devices.csv").write_text(
+            "\n".join([f"{head},hardware", *(f"{row},{int(row.startswith('PT-2'))}" for row in rows)]))
+        self.restore_gateways_after(lambda: self.assertTrue(self.attempt("apply", self.plant, "--watch", "6")))
+        self.punctual("renew")
+        eventually(self.readings)
+        heard = {line["flow"] for line in self.attempt("watch", "--for", "10") if line["event"] == "reading"}
+        self.assertEqual(heard, {"PT-1.PV", "PT-3.PV"})
+
+    def test_gateways_that_are_restored_with_the_state_folder_get_the_recorded_keys(self) -> None:
+        self.spread()
+        self.back_up()
+        self.restore_gateways_after(lambda: self.punctual("renew", "hop-key"))
+        renewed = (self.state / "renewed.keys").read_bytes()
+        self.restore()
+        self.punctual("renew")
+        keys = self.machine("gateways/GW-1/renewed.keys")
+        eventually(lambda: keys.exists() and keys.read_bytes() == renewed, patience_s=20)
+
+    def test_gateways_that_are_all_restored_still_wait_after_a_drill(self) -> None:
+        self.spread()
+        self.stop_gateways(*GATEWAYS)
+        backups = shutil.copytree(self.machine("gateways"), self.scratch / "gateways")
+        shutil.rmtree(self.machine("gateways"))
+        shutil.copytree(backups, self.machine("gateways"))
+        for name in GATEWAYS:
+            self.machine(f"gateways/{name}/drill").touch()
+            self.start_gateway(name)
+        eventually(self.readings)
+        self.stop_gateways(*GATEWAYS)
+        for name in GATEWAYS:
+            self.machine(f"gateways/{name}/drill").unlink()
+        self.start_restored_gateways()
 
     def test_gateways_that_are_all_restored_serve_on_the_operators_word(self) -> None:
         self.spread()

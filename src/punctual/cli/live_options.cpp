@@ -48,7 +48,7 @@ client::Access operators_access(const live::StateFolder& state) {
     const std::optional<net::Credential> authority = readable_authority(state);
     if (const net::CertificateFacts own = net::facts_of(access.credential);
         authority && own.authority < net::facts_of(*authority).authority) {
-        access.credential = net::issue(*authority, own.holder);
+        access.credential = {.pem = net::issue(*authority, own.holder).pem, .is_drill = live::is_drill(state)};
         net::write_private_file(folder / client::credential_file, access.credential.pem);
     }
     return access;

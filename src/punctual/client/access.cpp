@@ -37,6 +37,15 @@ Addresses addresses_in(const toml::table& table, const Place& place) {
     return addresses;
 }
 
+/// Gateways' and clients' folders are two levels down in the state folder, which has its own addresses.
+bool is_drill(const std::filesystem::path& folder) {
+    std::error_code unreadable;
+    const auto is_marked = [&](const std::filesystem::path& top) {
+        return is_regular_file(top / drill_file, unreadable) && exists(top / addresses_file, unreadable);
+    };
+    return is_marked(folder) || is_marked(folder / "../..");
+}
+
 }  // namespace
 
 Addresses read_addresses(const std::filesystem::path& file) {
@@ -65,6 +74,7 @@ Access read_access(const std::filesystem::path& folder) {
     try {
         Access access{read_addresses(folder / addresses_file), {.file = std::make_shared<net::CredentialFile>(file)}};
         access.credential = access.credential.current();
+        access.credential.is_drill = is_drill(folder);
         return access;
     } catch (const BadInput&) {
         throw;

@@ -13,6 +13,8 @@ namespace punctual::client {
 
 inline constexpr std::string_view addresses_file = "addresses.toml";
 inline constexpr std::string_view credential_file = "credential.pem";
+/// The operator puts it in a copy of the state folder, or of a part's folder, that is only being tried out.
+inline constexpr std::string_view drill_file = "drill";
 /// The name in the air's certificate.
 inline constexpr std::string_view air_name = "air";
 

@@ -36,6 +36,7 @@ void Administrators::report(Instant now) {
         if (gateway_.revocations.saved()) saved.revoked = gateway_.revocations.names();
         saved.disk_fails = gateway_.log.health_as_keeper(now) == wire::DiskHealth::failed;
         saved.progress = progress_;
+        saved.unsure = gateway_.quorum.is_unsure();
         if (saved == told) continue;
         gateway_.outlet.send(link, saved);
         told = std::move(saved);

@@ -92,7 +92,7 @@ ParsedCredential make_root(std::uint32_t renewals) {
 
 std::string_view name(Rights rights) { return rights_names.at(static_cast<std::size_t>(rights)); }
 
-Credential Credential::current() const { return {file ? file->current().pem : pem, file}; }
+Credential Credential::current() const { return {file ? file->current().pem : pem, file, is_drill}; }
 
 Credential make_authority() { return make_root(0).text(); }
 

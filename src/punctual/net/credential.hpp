@@ -40,6 +40,8 @@ class CredentialFile;
 struct Credential {
     std::string pem;
     std::shared_ptr<CredentialFile> file{};  ///< If it has one, its links follow that as it is renewed.
+    /// Its holder runs from a copy that is only being tried out, and has the same certificate as the real part.
+    bool is_drill = false;
 
     [[nodiscard]] Credential current() const;
 };

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <array>
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
 #include <asio/ssl.hpp>
@@ -25,6 +27,24 @@ using Stream = TlsStream;
 constexpr std::size_t max_handshakes = 256;
 /// How long an address may take to connect while another is still to be tried. The last has the rest of the attempt.
 constexpr Duration address_limit = 500ms;
+/// A list of one ALPN name. A drill offers it when it calls, and takes it when it is called.
+constexpr std::array<unsigned char, 6> drill_protocol{5, 'd', 'r', 'i', 'l', 'l'};
+
+int take_drill_protocol(SSL* /*link*/, const unsigned char** taken, unsigned char* taken_size,
+                        const unsigned char* offered, unsigned offered_size, void* /*context*/) {
+    if (!std::ranges::equal(std::span(offered, offered_size), drill_protocol)) return SSL_TLSEXT_ERR_NOACK;
+    *taken = &drill_protocol[1];
+    *taken_size = drill_protocol[0];
+    return SSL_TLSEXT_ERR_OK;
+}
+
+/// Whether this end is a drill's, and the other a real gateway. The handshake must have come to its certificate.
+bool leaves_drill(Stream& stream, const Credential& own, const Identity& peer) {
+    const unsigned char* protocol = nullptr;
+    unsigned size = 0;
+    SSL_get0_alpn_selected(stream.native_handle(), &protocol, &size);
+    return own.is_drill && peer.rights == Rights::gateway && size == 0;
+}
 
 /// Makes the streams of one listener or connector, each with the credential as it then is.
 class StreamMaker {
@@ -54,6 +74,10 @@ private:
             loaded &= SSL_CTX_add1_chain_cert(native, link.get()) == 1;
         for (const Certificate& root : parsed.authorities)
             loaded &= X509_STORE_add_cert(SSL_CTX_get_cert_store(native), root.get()) == 1;
+        if (credential.is_drill) {
+            loaded &= SSL_CTX_set_alpn_protos(native, drill_protocol.data(), drill_protocol.size()) == 0;
+            SSL_CTX_set_alpn_select_cb(native, take_drill_protocol, nullptr);
+        }
         require_openssl(loaded, "loading a credential");
         context_.set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
         credential_ = credential;
@@ -101,7 +125,8 @@ private:
         stream->async_handshake(Stream::server, [this, stream, shown = maker_.credential(),
                                                  alive = std::weak_ptr(handshakes_)](std::error_code error) {
             if (alive.expired() || handshakes_->remove(stream) == 0 || error) return;
-            on_accept_(tls_link(stream, shown));
+            std::unique_ptr<Link> link = tls_link(stream, shown);
+            if (!leaves_drill(*stream, shown, link->peer().value())) on_accept_(std::move(link));
         });
     }
 
@@ -179,8 +204,16 @@ private:
     bool is_expected(const X509* certificate) {
         try {
             const Identity peer = identity_of(certificate);
-            if (peer.is_same_holder(expected_)) return true;
-            distrust_ = fmt::format("answered by {} {} instead of {}", name(peer.rights), peer.name, expected_.name);
+            if (!peer.is_same_holder(expected_)) {
+                distrust_ =
+                    fmt::format("answered by {} {} instead of {}", name(peer.rights), peer.name, expected_.name);
+            } else if (leaves_drill(*stream_, shown_, peer)) {
+                distrust_ =
+                    "its certificate is the plant's, but it is not part of this drill: its folder has no file named "
+                    "drill";
+            } else {
+                return true;
+            }
         } catch (const std::exception& error) {  // It must not pass through OpenSSL.
             distrust_ = error.what();
         }

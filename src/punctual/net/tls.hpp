@@ -6,6 +6,9 @@
 #include "punctual/net/loop.hpp"
 
 // Links between machines: TLS 1.3 over TCP, where each end shows a certificate from the plant's authority.
+//
+// A drill may know the real plant's addresses. So it calls no gateway that is not a drill too, and its own gateways
+// take no call from one.
 namespace punctual::net {
 
 class HostAddresses;

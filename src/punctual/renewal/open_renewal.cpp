@@ -8,8 +8,6 @@ namespace punctual::renewal {
 namespace {
 
 /// The note names the inode and the time of birth of its folder, which no copy has.
-live::Path note_file(const live::StateFolder& state) { return state.root / "renewal" / "authority"; }
-
 std::string note_text(const live::Path& file, std::uint32_t generation, OpenRenewal kind) {
     const live::FileIdentity folder = live::identity_of(file.parent_path());
     return fmt::format("punctual open renewal 1\n{} {} {} {}.{:09}\n", generation,
@@ -20,7 +18,7 @@ std::string note_text(const live::Path& file, std::uint32_t generation, OpenRene
 }  // namespace
 
 OpenRenewal read_open_renewal(const live::StateFolder& state, std::uint32_t generation) {
-    const live::Path file = note_file(state);
+    const live::Path file = state.open_renewal();
     for (const OpenRenewal kind : {OpenRenewal::planned, OpenRenewal::after_theft}) {
         if (exists(file) && net::read_file(file) == note_text(file, generation, kind)) return kind;
     }
@@ -28,14 +26,14 @@ OpenRenewal read_open_renewal(const live::StateFolder& state, std::uint32_t gene
 }
 
 void write_open_renewal(const live::StateFolder& state, std::uint32_t generation, OpenRenewal kind) {
-    const live::Path file = note_file(state);
+    const live::Path file = state.open_renewal();
     net::make_private_folder(file.parent_path());
     net::sync_folder_of(file.parent_path());
     net::write_private_file(file, note_text(file, generation, kind));
 }
 
 void close_renewal(const live::StateFolder& state) {
-    const live::Path folder = note_file(state).parent_path();
+    const live::Path folder = state.open_renewal().parent_path();
     remove_all(folder);
     net::sync_folder_of(folder);
 }

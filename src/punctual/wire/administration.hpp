@@ -58,9 +58,13 @@ struct ListsSaved {
     std::vector<std::string> revoked;
     bool disk_fails = false;  ///< So there is nothing to wait for.
     ChangeProgress progress;
+    /// It has started from a backup, and serves nobody until it is sent the revoked names.
+    bool unsure = false;
 
     bool operator==(const ListsSaved&) const = default;
-    static auto fields(auto& self) { return std::tie(self.directory, self.revoked, self.disk_fails, self.progress); }
+    static auto fields(auto& self) {
+        return std::tie(self.directory, self.revoked, self.disk_fails, self.progress, self.unsure);
+    }
 };
 
 using FromAdministrator = std::variant<ListsRequest, Revoked, DirectoryUpdate, Renewal>;

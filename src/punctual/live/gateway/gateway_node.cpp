@@ -109,7 +109,7 @@ GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const
                {.directory = std::make_shared<const Directory>(setup.directory),
                 .life = host::random_value<std::uint64_t>(),
                 .plant_has_run = fs::exists(folder_ / founded_file),
-                .is_drill = fs::is_regular_file(folder_ / drill_file) || is_drill({folder_ / "../.."}),
+                .is_drill = credential_.is_drill,
                 .folder = marked_.folder,
                 .clock_ppm = host::drift_allowance_ppm(setup.hardware.clock_ppm),
                 .retention = settings.retention},
@@ -287,18 +287,19 @@ void GatewayNode::follow_secrets() {
 }
 
 void GatewayNode::doubt_revocations() {
-    bool unsure = marked_.folder == wire::Folder::copied && !fs::exists(folder_ / drill_file);
+    bool unsure = marked_.folder == wire::Folder::copied;
     if (const auto names = unsure ? revoked_above(folder_) : std::nullopt) {
         gateway_.revoke(waker_.clock().now(), {names->begin(), names->end()});
         unsure = false;
     }
     if (unsure) unsure_file_.make();
-    gateway_.set_unsure(unsure || unsure_file_.was_there());
+    // A drill waits for nobody, but keeps the file for the day that it becomes the real plant.
+    gateway_.set_unsure(!credential_.is_drill && (unsure || unsure_file_.was_there()));
 }
 
 void GatewayNode::read_revocations() {
     if (unsure_file_.is_deleted()) gateway_.set_unsure(false);
-    if (!gateway_.is_unsure()) unsure_file_.remove();
+    if (!gateway_.is_unsure() && !credential_.is_drill) unsure_file_.remove();
     try {
         const std::set<std::string> names = read_revoked(folder_ / revoked_file);
         waker_.enter([&](Instant now) { gateway_.revoke(now, {names.begin(), names.end()}); });

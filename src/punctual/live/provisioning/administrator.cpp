@@ -7,7 +7,10 @@
 #include "punctual/core/overloaded.hpp"
 #include "punctual/gateway/directory_keeper.hpp"
 #include "punctual/live/provisioning/key_files.hpp"
+#include "punctual/live/provisioning/plant_numbers.hpp"
+#include "punctual/live/provisioning/renewal_record.hpp"
 #include "punctual/live/provisioning/revoked_list.hpp"
+#include "punctual/plant/plant.hpp"
 
 namespace punctual::live {
 namespace {
@@ -22,12 +25,15 @@ constexpr Duration long_patience = 30s;
 client::Access access_with_authority(const StateFolder& state) {
     const Path file = state.root / client::addresses_file;
     // Any client that the folder has may have been revoked since it was backed up. This one is never written down.
-    return {exists(file) ? client::read_addresses(file) : client::Addresses{},
-            net::issue({net::read_file(state.authority())}, {"administrator", net::Rights::authority})};
+    net::Credential credential =
+        net::issue({net::read_file(state.authority())}, {"administrator", net::Rights::authority});
+    credential.is_drill = is_drill(state);
+    return {exists(file) ? client::read_addresses(file) : client::Addresses{}, std::move(credential)};
 }
 
 Administrator::Administrator(net::Loop& loop, const StateFolder& state, const client::Addresses& other)
-    : revoked_(revoked_clients(state)),
+    : state_(state),
+      revoked_(revoked_clients(state)),
       keys_(readable_keys(state.root, read_founding_key(state)).value_or(PlantKeys{})),
       waker_(loop, host::machine_clock(), {[] { return never; }, [](Instant /*now*/) {}}),
       wire_(waker_),
@@ -110,6 +116,7 @@ void Administrator::exchange(const wire::FromAdministrator& request, const std::
     for (const auto& [id, link] : links_) send_request(id);
     news_at_ = net::machine_now();
     for (;;) {
+        if (!retired_.empty()) throw BadInput(retired_);
         if (!later_gateway_.empty()) {
             throw std::runtime_error(fmt::format(
                 "the lists of {} have what only a later release knows: install that release here", later_gateway_));
@@ -126,16 +133,33 @@ void Administrator::exchange(const wire::FromAdministrator& request, const std::
         throw std::runtime_error(others);
 }
 
-void Administrator::on_link_up(Instant /*now*/, LinkId link, const Peer& peer) {
-    links_[link] = {peer.name};
-    // Even if there are none: gateways that have all been restored wait to hear it.
+void Administrator::on_link_up(Instant /*now*/, LinkId link, const Peer& peer) { links_[link] = {peer.name}; }
+
+void Administrator::greet(LinkId link, const wire::ListsSaved& report) {
     Buffer message;
+    if (report.unsure) {
+        // It is no witness of later renewals, and the state folder may have gone back with it.
+        try {
+            recall_renewals(state_);
+        } catch (const BadInput& error) {
+            retired_ = error.what();
+            return;
+        }
+        keys_ = StateKeys(state_).renewed;
+        // Keys and lists revoke devices, so it must have them before it serves.
+        wire_.send(link, encode_message<wire::FromAdministrator>(message, wire::Renewal{keys_}));
+        const wire::DirectoryUpdate known{known_numbering(state_).directory};
+        if (known.directory.version > report.directory.version)
+            wire_.send(link, encode_message<wire::FromAdministrator>(message, known));
+    }
+    // Even if there are none: gateways that have all been restored wait to hear it.
     wire_.send(link,
                encode_message<wire::FromAdministrator>(message, wire::Revoked{{revoked_.begin(), revoked_.end()}}));
     if (!request_.empty()) send_request(link);
 }
 
 void Administrator::send_request(LinkId link) {
+    if (!links_.at(link).was_greeted || !retired_.empty()) return;
     const auto own = own_requests_.find(links_.at(link).gateway);
     wire_.send(link, own != own_requests_.end() ? own->second : request_);
 }
@@ -167,6 +191,7 @@ void Administrator::on_link_message(Instant /*now*/, LinkId link, ByteView messa
                    },
                    [&](wire::RenewalState& state) { renewals_[from.gateway] = std::move(state); },
                    [&](wire::ListsSaved& saved) {
+                       if (!std::exchange(from.was_greeted, true)) greet(link, saved);
                        from.report = saved;
                        saved_[from.gateway] = std::move(saved);
                    },

@@ -25,7 +25,7 @@ public:
     Administrator(net::Loop& loop, const StateFolder& state, const client::Addresses& other = {});
 
     /// `known` names the gateways until one has answered. A gateway that lacks some of the state folder's revoked names
-    /// or keys is given them first: if all have been restored from backups, nobody else has those.
+    /// or keys is given them first, and a restored one its lists: if all have been restored, nobody else has those.
     GatewayLists read(const Directory& known);
     Confirmations revoke(const std::set<std::string>& names, const Voters& members);
     /// Throws std::runtime_error if a gateway has put other lists in force meanwhile.
@@ -42,6 +42,7 @@ public:
 private:
     struct Link {
         std::string gateway;
+        bool was_greeted = false;
         bool has_read = false;
         bool was_reminded = false;
         wire::ListsSaved report;
@@ -51,6 +52,8 @@ private:
     void on_link_message(Instant now, LinkId link, ByteView message) override;
     void on_link_down(Instant now, LinkId link) override;
 
+    /// Answers a gateway's first report, ahead of any request.
+    void greet(LinkId link, const wire::ListsSaved& report);
     void send_request(LinkId link);
     /// Sends what the state folder has and these lists lack, and asks for them again. Returns whether it had to.
     bool remind(LinkId link, const wire::Lists& lists);
@@ -61,6 +64,7 @@ private:
     Confirmations write(const wire::FromAdministrator& request, const Voters& members,
                         const std::function<bool(const std::string&)>& has_it);
 
+    StateFolder state_;
     std::set<std::string> revoked_;
     PlantKeys keys_;
     host::Waker waker_;
@@ -70,6 +74,7 @@ private:
     std::map<std::string, wire::ListsSaved> saved_;
     GatewayLists lists_;
     std::string later_gateway_;  ///< One whose lists this release could not rewrite without loss.
+    std::string retired_;        ///< Why the state folder's authority must not speak to restored gateways.
     Buffer request_;
     std::map<std::string, Buffer> own_requests_;  ///< For the gateways that get another than `request_`.
     std::map<std::string, wire::RenewalState> renewals_;

@@ -119,7 +119,10 @@ void recall_renewals(const StateFolder& state) {
             record_keys(state, recorded);
         }
     }
+    // Releases up to 0.3.0 recorded neither.
     record_keys(state, StateKeys(state).renewed);
+    if (!exists(state.open_renewal()))
+        record_oldest_authority(state, net::oldest_authority({net::read_file(state.authority())}));
 }
 
 }  // namespace punctual::live

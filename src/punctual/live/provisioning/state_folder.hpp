@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "punctual/client/access.hpp"
 #include "punctual/core/ids.hpp"
 #include "punctual/net/files.hpp"
 
@@ -30,6 +31,8 @@ struct StateFolder {
     [[nodiscard]] Path device(std::string_view name) const { return device_file(devices(), name); }
     [[nodiscard]] Path gateway(std::string_view name) const { return gateways() / name; }
     [[nodiscard]] Path client(std::string_view name) const { return clients() / name; }
+    /// Exists while `renew authority` is unfinished.
+    [[nodiscard]] Path open_renewal() const { return root / "renewal" / "authority"; }
     /// What one run writes and no later one needs.
     [[nodiscard]] Path scratch() const { return root / "scratch"; }
     [[nodiscard]] Path journals() const { return scratch() / "journals"; }
@@ -41,8 +44,7 @@ struct StateFolder {
 inline constexpr std::string_view numbering_file = "numbering.json";
 /// Within the state folder and each gateway's, once the plant is known to have run. A blank disk is then a lost one.
 inline constexpr std::string_view founded_file = "founded";
-/// The operator puts it in a copy of the state folder or of a gateway's that is only being tried out.
-inline constexpr std::string_view drill_file = "drill";
+using client::drill_file;
 /// Within the air's folder.
 inline constexpr std::string_view air_socket_file = "air.sock";
 /// Within a gateway's folder. The last is in the state folder too.

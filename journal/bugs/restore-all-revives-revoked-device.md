@@ -1,0 +1,10 @@
+# Gateways that were all restored served with old lists, or with retired keys
+
+**Found by** a tester of the operator's tools, a model.
+
+**Showed:** after every gateway was restored and `renew` had succeeded, a transmitter that had been replaced was heard and commanded again. If the state folder was restored too, the retired plant key stayed in force, and every real device was cut off.
+**Cause:** a command sent such gateways only the folder's revoked clients and keys. And since they answered, it took them for witnesses, and did not read the record of renewals.
+**Fix:** a gateway's first report says that it is a restored one. The command then reads that record, and sends the lists ahead of the names that let the gateway serve.
+**Left:** until a command reaches them, the gateways store a revoked device's rows, though they serve nobody.
+**Cost:** a command waits for a gateway's first report before it sends a request.
+**Test:** `test_gateways_that_are_all_restored_hear_no_transmitter_that_was_replaced_since` and `test_gateways_that_are_restored_with_the_state_folder_get_the_recorded_keys`.
