@@ -2,7 +2,6 @@
 #include "punctual/swarm/lost_pasts.hpp"
 
 #include "stories/story.hpp"
-#include "support/known_issue.hpp"
 
 namespace punctual {
 namespace {
@@ -62,7 +61,7 @@ TEST_F(LostPast, OfTwoNewMachinesIsReported) {
 }
 
 // The controller tells them of their old stores at once, but each tells the others of its loss only after a sync.
-TEST_F(LostPast, KnownIssueOfEveryGatewayIsNotReportedWhileTheNewDisksAreSlowToSync) {
+TEST_F(LostPast, OfEveryGatewayIsReportedWhileTheNewDisksAreSlowToSync) {
     for (std::size_t index = 0; index < 3; ++index) {
         stop(index, 40s, 4s);
         trial.folder_faults.push_back({Kind::new_machine, 42s, index});
@@ -70,13 +69,7 @@ TEST_F(LostPast, KnownIssueOfEveryGatewayIsNotReportedWhileTheNewDisksAreSlowToS
     happens(43s, 10s, event::SlowDisk{{0, 1, 2}, 350ms});
     trial.history_queries.clear();
     for (Duration at = 44s; at < 50s; at += 50ms) trial.history_queries.push_back(at);
-    begin(83s);
-    swarm::Failures failures = run().finish().failures;
-    const std::uint64_t rows_lacked_silently = failures.kinds["history_gap"].count;
-    failures.kinds.erase("history_gap");
-    EXPECT_EQ(failures.text(), "");
-    // An answer lacks about 500 rows, so the floor is about 1.5 s of answers.
-    expect_known_issue(rows_lacked_silently, {.right = 0U, .at_worst = testing::Le(15'000U)});
+    EXPECT_GT(play(), 0);
 }
 
 TEST_F(LostPast, OfADamagedDiskAndANewOneIsReported) {

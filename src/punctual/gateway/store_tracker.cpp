@@ -315,7 +315,7 @@ void StoreTracker::on_offer(Instant now, Address from, const wire::Offer& offer)
     // The peer takes this start's mark only once it hears that its old one was checked.
     const std::optional<wire::StoreMark>& theirs = offer.receivers_mark;
     if (theirs && theirs->life != marks_.life() && theirs != heard_[from].checked) has_news_ = true;
-    heard_[from] = {now, offer.damage, offer.trimmed, theirs};
+    heard_[from] = {now, offer.damage, offer.trimmed, theirs, offer.mark.has_value()};
     log_.learn(offer.misdated);
     inherit_trims();
     widen_doubt(offer.stores);
@@ -571,11 +571,25 @@ std::string StoreTracker::trouble_in(const wire::TimeSpan& dated, const wire::Ti
     return fmt::format("{} has restarted, and has not yet caught up with {}", name_, fmt::join(awaited, ", "));
 }
 
+// A peer tells of its own loss only once its start is on its disk. Until then its old store seems to have the copies.
+std::string StoreTracker::untold_loss_in(const wire::TimeSpan& stored) const {
+    const auto is_own_loss = [&](const StoreRecord& store) {
+        return store.address == address_ && is_open(store) && store.gone->span.overlaps(stored);
+    };
+    if (std::ranges::none_of(kept_.table.stores, is_own_loss)) return {};
+    for (const Ring::Member& member : ring_.others()) {
+        if (const auto heard = heard_.find(member.address); heard != heard_.end() && !heard->second.has_saved_start)
+            return fmt::format("{} has lost its store, and {} has not yet said what it has", name_, member.name);
+    }
+    return {};
+}
+
 void StoreTracker::qualify(const wire::TimeSpan& asked, wire::RowKind kind, wire::HistoryReply& reply) const {
     const wire::TimeSpan stored = log_.misdating().stored_in(asked, kind);
     const std::string past_retention =
         log_.is_past_retention(asked.from) ? fmt::format("part of this time is past {}'s retention", name_) : "";
     if (reply.gap.empty()) reply.gap = trouble_in(asked, stored);
+    if (reply.gap.empty()) reply.gap = untold_loss_in(stored);
     if (reply.gap.empty()) reply.gap = past_retention;
 
     // The lists may have changed since the last offer.

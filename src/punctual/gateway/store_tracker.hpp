@@ -113,6 +113,7 @@ private:
         wire::Damage damage;
         wire::Trimmed trimmed;
         std::optional<wire::StoreMark> checked;
+        bool has_saved_start = false;  ///< Until then, its offers leave out any loss of its own.
     };
 
     void open(const GatewayConfig& config, const Directory& directory, const Notes& notes);
@@ -154,6 +155,7 @@ private:
     [[nodiscard]] bool awaits_mending() const;
     [[nodiscard]] bool is_trimmed(const StoreLoss& loss) const;
     [[nodiscard]] std::string trouble_in(const wire::TimeSpan& dated, const wire::TimeSpan& stored) const;
+    [[nodiscard]] std::string untold_loss_in(const wire::TimeSpan& stored) const;
 
     BatchLog& log_;
     Ring& ring_;
