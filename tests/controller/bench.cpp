@@ -245,6 +245,10 @@ void Bench::pulse() {
             word.peers_marks = gateway.peers_marks;
             if (gateway.gives_date) word.date = UtcTime{now.time_since_epoch()} + (date_step ? date_step->by : 0us);
             if (date_step) word.date_steps = {*date_step};
+            for (const HistoryRow& row : gateway.rows) {
+                if (row.kind == RowKind::status || row.kind == RowKind::gateway)
+                    word.last_change = std::max(word.last_change, row.serial);
+            }
             post(seat, LinkId{i}, word);
             if (!whole_second || !gateway.route_cost) continue;
             post(seat, LinkId{i},

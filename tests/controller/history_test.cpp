@@ -2,7 +2,6 @@
 
 #include "controller/bench.hpp"
 #include "punctual/controller/history/note_writer.hpp"
-#include "support/known_issue.hpp"
 
 namespace punctual::controller_test {
 namespace {
@@ -352,7 +351,7 @@ std::vector<HistoryRow> stored(const Bench& bench, RowKind kind) {
     return rows;
 }
 
-TEST(Notes, KnownIssueLoseTheirOrderAcrossControllersOnceTheClocksAreSetBack) {
+TEST(Notes, KeepTheirOrderAcrossControllersOnceTheClocksAreSetBack) {
     Bench bench;
     int overtaken = 0;
     bench.date_step = {.by = 1h};
@@ -377,7 +376,7 @@ TEST(Notes, KnownIssueLoseTheirOrderAcrossControllersOnceTheClocksAreSetBack) {
         bench.date_step->by -= 10min;
         bench.run_for(3s);
     }
-    expect_known_issue(overtaken, {.right = testing::Eq(0), .at_worst = testing::Le(4)});
+    EXPECT_EQ(overtaken, 0);
 }
 
 TEST(Notes, AreDatedByTheGatewaysWhateverTheControllersClockSays) {

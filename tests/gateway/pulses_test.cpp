@@ -72,6 +72,18 @@ TEST(Pulses, StillTellOfAStepOnceEveryGatewayHasRestarted) {
     EXPECT_LT(abs(steps[0].by - 3s), 10ms);
 }
 
+TEST(Pulses, GiveTheLastChangesSerialThoughItsGatewayIsOffAndTheOthersHaveRestarted) {
+    using enum wire::RowKind;
+    Cluster cluster(3);
+    cluster.send(0, wire::Notes{1, {{sensor, status, 70}, {sensor, gateway, 80}, {valve, command, 90}}});
+    cluster.send(0, wire::Notes{2, {{sensor, status, 60}, {sensor, status, ~Serial{0}}}});
+    cluster.run_for(1s);
+    for (const std::size_t each : {0, 1, 2}) cluster.power_off(each);
+    for (const std::size_t each : {1, 2}) cluster.start(each);
+    cluster.run_for(2s);
+    for (const std::size_t each : {1, 2}) EXPECT_EQ(cluster.pulses.at(each).last_change, 80);
+}
+
 void set_radio_link(Cluster& cluster, std::size_t gateway, bool up) {
     cluster.act(gateway, [up](WiredSide& side, Instant now) { side.on_radio_link(now, up); });
 }

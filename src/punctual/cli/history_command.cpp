@@ -49,6 +49,13 @@ std::string read_all(net::Loop& loop, ControlPort& plant, HistoryQuery query,
     return incomplete;
 }
 
+/// A change's serial is its date, unless the clocks had been set back behind earlier changes. It then shows which date
+/// the change came after. Otherwise this is UtcTime::min().
+UtcTime date_passed_by(const HistoryRow& change) {
+    const UtcTime date{Duration(std::min(change.serial, Serial{codec::max_ticks}))};
+    return date - 1s > change.at ? date : UtcTime::min();
+}
+
 class HistoryCommand final : public Command {
 public:
     void declare(Arguments& arguments) override {
@@ -78,21 +85,22 @@ public:
         const HistoryTable table(plant.directory(), kind_of(commanded != flows.end() ? *commanded : flows.front()),
                                  json_);
 
-        std::vector<std::pair<HistoryRow, const FlowEntry*>> changes;
+        std::multimap<UtcTime, std::pair<HistoryRow, const FlowEntry*>> changes;
         std::string incomplete;
         for (const FlowEntry& flow : flows) {
             query.flow = flow.spec.id;
             query.kind = kind_of(flow);
+            UtcTime reached = UtcTime::min();
             const std::string doubt = read_all(loop, plant, query, [&](const HistoryRow& row) {
                 if (row.kind != RowKind::status && row.kind != RowKind::gateway) return table.print(flow, row);
                 if (changes.size() == most_changes)
                     throw BadInput(fmt::format("there are over {} changes of status: ask for less", most_changes));
-                changes.emplace_back(row, &flow);
+                reached = std::max(reached, date_passed_by(row));
+                changes.emplace(std::max(row.at, reached), std::pair(row, &flow));
             });
             if (incomplete.empty()) incomplete = doubt;
         }
-        std::ranges::stable_sort(changes, {}, [](const auto& change) { return change.first.at; });
-        for (const auto& [row, flow] : changes) table.print(*flow, row);
+        for (const auto& [place, change] : changes) table.print(*change.second, change.first);
         if (incomplete.empty()) incomplete = unplaced_rows(loop, plant, query, flows);
         if (incomplete.empty()) return ExitStatus::ok;
         fmt::print(stderr, "This may be incomplete: {}\n", incomplete);

@@ -140,6 +140,7 @@ void Controller::Logic::handle(GatewayLink& from, const wire::Pulse& pulse) {
     from.date = pulse.date;
     from.date_error = pulse.date_error;
     from.date_steps = pulse.date_steps;
+    around.notes.follow(pulse.last_change);
     from.wants_statuses = pulse.wants_statuses;
     if (around.gateways.on_pulse(around.now, from, pulse)) flows.on_return();
     if (around.gateways.has_read_past() != had_read && around.gateway_trouble == Cause::none) {
@@ -453,7 +454,12 @@ bool Controller::Logic::watch_majority() {
 
 void Controller::Logic::watch_gateways() {
     for (GatewayStatus& change : around.gateway_states.beat(around.now, around.gateways)) {
-        around.note(control::history_row(change, around.time_of_day(change.since)));
+        HistoryRow row = control::history_row(change, around.time_of_day(change.since));
+        if (const Serial last = around.notes.serial_to_pass(around.now); last > 0) {
+            row.serial = last + 1;
+            around.notes.follow(row.serial);
+        }
+        around.note(std::move(row));
         around.notices.emplace_back(std::move(change));
     }
     const bool returned = around.outages.beat(around.now, around.gateway_states);

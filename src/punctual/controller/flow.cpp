@@ -536,6 +536,7 @@ void Flow::write_row(const FlowStatus& status, Instant when) {
     const auto microsecond = static_cast<Serial>(std::max(at.time_since_epoch(), 0us).count());
     const Serial parity = around_.config.role == ControllerRole::primary ? 0 : 1;
     const Serial place = (2 * around_.config.instance + parity) % note_places;
+    last_note_ = std::max(last_note_, around_.notes.serial_to_pass(around_.now));
     last_note_ = std::max(last_note_ + note_places, microsecond) / note_places * note_places + place;
     around_.note({.flow = spec_.id,
                   .kind = RowKind::status,

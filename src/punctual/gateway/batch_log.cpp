@@ -152,7 +152,10 @@ void BatchLog::reserve_room_for(const std::vector<FlowEntry>& flows) {
 void BatchLog::append(const wire::Batch& batch, Source source) {
     if (closed_ || next_.bytes.size() > max_waiting_bytes) return;
     const std::optional<UtcTime> date = date_of(batch);
-    if (!date) misdating_.on_controllers_rows(batch.times);
+    if (!date) {
+        misdating_.on_controllers_rows(batch.times);
+        misdating_.on_changes(batch);
+    }
     add_to(next_, batch, date.value_or(today_.value_or(batch.times.to)), expiry_.age_clock(), source);
 }
 

@@ -18,8 +18,12 @@ public:
     /// Notes how far a live batch of a controller's rows is ahead of that time.
     void on_controllers_rows(const wire::TimeSpan& times);
     void add(const wire::Misdated& news);
+    /// Notes the serials of the changes of state in a live batch.
+    void on_changes(const wire::Batch& batch);
 
     [[nodiscard]] const wire::Misdated& known() const { return known_; }
+    /// As in `wire::Pulse`.
+    [[nodiscard]] Serial last_change() const { return last_change_; }
     /// The span of the gateways' time in which rows that are dated in `asked` may have been stored.
     [[nodiscard]] wire::TimeSpan stored_in(const wire::TimeSpan& asked, wire::RowKind kind) const;
 
@@ -32,6 +36,7 @@ private:
 
     Notes& changes_;
     wire::Misdated known_;
+    Serial last_change_;
     std::optional<Tick> last_;
 };
 

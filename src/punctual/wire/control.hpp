@@ -69,10 +69,13 @@ struct Pulse {
     /// It is stopping in order, and may be back in a moment. It adds no controller to `stopped` any more.
     bool parting = false;
     bool wants_statuses = false;  ///< One of its clients has lately sent `StatusesWanted`.
+    /// The highest serial of a change of a flow's or a gateway's state that it has been sent to store. Those serials
+    /// are dates, and order the rows, so later ones must go on from here if the clocks are set back.
+    Serial last_change = 0;
     static auto fields(auto& self) {
         return std::tie(self.beat, self.ready, self.trouble, self.disk, self.stopped, self.load, self.mark,
                         self.running_for, self.date, self.date_error, self.peers_marks, self.renewal_warning,
-                        self.date_steps, self.largest_step, self.parting, self.wants_statuses);
+                        self.date_steps, self.largest_step, self.parting, self.wants_statuses, self.last_change);
     }
 };
 

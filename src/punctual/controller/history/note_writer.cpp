@@ -23,6 +23,8 @@ constexpr Duration lag = 500ms;
 // A standby with no valve to take waits until its primary's promises have ended.
 constexpr Duration longest_aside = 5s;
 
+Serial as_serial(UtcTime date) { return static_cast<Serial>(std::max(date.time_since_epoch(), 0us).count()); }
+
 bool has_room(const wire::Notes& batch) { return std::ssize(batch.rows) < batch_rows; }
 
 void fill(wire::Notes& batch, std::deque<wire::HistoryRow>& rows) {
@@ -48,6 +50,10 @@ UtcTime NoteWriter::date(Instant at, Duration own_offset, Instant now, const Gat
     return UtcTime{at.time_since_epoch() + offset_};
 }
 
+Serial NoteWriter::serial_to_pass(Instant now) const {
+    return last_change_ > as_serial(UtcTime{now.time_since_epoch() + offset_}) ? last_change_ : 0;
+}
+
 void NoteWriter::follow_gateways(Instant now, const GatewayLinks& gateways) {
     const UtcTime assumed{now.time_since_epoch() + offset_};
     const std::optional<UtcTime> date = present_date(gateways, now, assumed);
@@ -58,7 +64,7 @@ void NoteWriter::follow_gateways(Instant now, const GatewayLinks& gateways) {
     for (auto* rows : {&changes_, &commands_, &unsent_commands_, &aside_}) {
         for (wire::HistoryRow& row : *rows) {
             row.at += step;
-            if (row.kind == wire::RowKind::gateway) row.serial += static_cast<Serial>(step.count());
+            if (row.kind == wire::RowKind::gateway) row.serial = std::max(as_serial(row.at), serial_to_pass(now) + 1);
         }
     }
     for (auto& [what, span] : dropped_) span = {span.from + step, span.to + step};

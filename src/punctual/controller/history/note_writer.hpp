@@ -23,6 +23,11 @@ public:
     /// The date for a row of that instant. It is by the gateways' time of day, and by `own_offset` from the monotonic
     /// clock until one has given that. The rows that wait are then dated again.
     UtcTime date(Instant at, Duration own_offset, Instant now, const GatewayLinks& gateways);
+    /// See `wire::Pulse::last_change`.
+    void follow(Serial last_change) { last_change_ = std::max(last_change_, last_change); }
+    /// The serial that a change of state must be above, or 0 if its date is enough. It is not, once the clocks have
+    /// been set back behind earlier changes.
+    [[nodiscard]] Serial serial_to_pass(Instant now) const;
     void add(wire::HistoryRow row);
     /// For a row that is the primary's to write. It may have died, so the newest wait for `take_over`.
     void set_aside(wire::HistoryRow row);
@@ -68,6 +73,7 @@ private:
     [[nodiscard]] std::size_t waiting() const { return changes_.size() + commands_.size() + unsent_commands_.size(); }
 
     Duration offset_{};  ///< The rows' time of day less the monotonic clock.
+    Serial last_change_ = 0;
     bool is_ending_ = false;
     bool is_real_plant_ = false;
     std::deque<wire::HistoryRow> recalled_;
