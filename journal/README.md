@@ -38,7 +38,7 @@ To see why the system has its shape, read these five first: [a schedule instead 
 - **The simulator:** [clock, disks and memory](simulator.md); [a fast air](air-speed.md); [the closing report](closing-report.md)
 - **For users:** [reading their files](reading-users-files.md); [`plan`](planning.md); [the page](page.md); [what the page may claim](page-keeps-to-what-it-knows.md); [Modbus and MQTT](bridges.md); [Modbus maps](modbus-maps.md); [showing links](showing-links.md); [notices](notices.md); [offering a rate](rate-offers.md); [typed instruments](instruments.md)
 - **What it is measured against:** [the baselines](baselines.md); [the first version](first-version.md); [the standards](conformance.md)
-- **Figures of earlier releases:** [routers and sites](figures.md); [time and memory](benchmarks.md); [closed loops](closed-loops.md)
+- **Figures of earlier releases:** [what the fixes since 0.3.0 cost](scoreboard-after-the-fixes.md); [routers and sites](figures.md); [time and memory](benchmarks.md); [closed loops](closed-loops.md)
 
 ## Testing
 
