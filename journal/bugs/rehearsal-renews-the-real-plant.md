@@ -17,7 +17,8 @@ A rehearsal and a plant that has moved and gone back leave the same files, so ev
 | Ask before the copy renews (kept) | Nothing has changed yet, and somebody is at the keyboard |
 
 **Left:** 0.3.0 recorded no original, so a copy on which the upgrade is tried can't know of one. There alone, the older folder wins: it sets the copy's renewals aside, and says how to get them back.
-That is wrong for a plant that moved under 0.3.0, renewed, and goes back to the folder that it left. It then has its retired keys, as it would under 0.3.0.
+That is wrong for a plant that moved under 0.3.0, renewed, and goes back to the folder that it left. It then has its retired keys, as it would under 0.3.0. So has a backup of 0.3.0 that is run in place after a copy of it has renewed.
+At first that rule took in this release's backups too, on a new machine, as a tester found. They now have a file that shows that they were recorded.
 Revocations and numbers count from every copy that is no drill, also as under 0.3.0, and `credential --revoke` says so.
 **Cost:** a plant that has moved by a copy must rename or delete the old folder before its next renewal.
 **Test:** `test_copied_state.py`, `AfterARehearsal.*`, `CopiedState.*` and `RestoredState.AtAnotherPathCatchesUpToo`.

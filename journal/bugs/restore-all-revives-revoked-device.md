@@ -5,6 +5,7 @@
 **Showed:** after every gateway was restored and `renew` had succeeded, a transmitter that had been replaced was heard and commanded again. If the state folder was restored too, the retired plant key stayed in force, and every real device was cut off.
 **Cause:** a command sent such gateways only the folder's revoked clients and keys. And since they answered, it took them for witnesses, and did not read the record of renewals.
 **Fix:** a gateway's first report says that it is a restored one. The command then reads that record, and sends the lists ahead of the names that let the gateway serve.
+At first those lists came from the record of numbers, which an undeclared rehearsal writes too. A tester so removed a real valve. They now have a record that no copy beside its original writes.
 **Left:** until a command reaches them, the gateways store a revoked device's rows, though they serve nobody.
 **Cost:** a command waits for a gateway's first report before it sends a request.
-**Test:** `test_gateways_that_are_all_restored_hear_no_transmitter_that_was_replaced_since` and `test_gateways_that_are_restored_with_the_state_folder_get_the_recorded_keys`.
+**Test:** `test_gateways_that_are_all_restored_hear_no_transmitter_that_was_replaced_since` and `test_gateways_that_are_restored_with_the_state_folder_get_the_recorded_keys`. Also `AfterARehearsal.ThatIsNotDeclaredABackupKnowsThePlantsOwnLists`.

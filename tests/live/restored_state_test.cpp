@@ -155,15 +155,48 @@ TEST_F(AfterARehearsal, ThatIsNotDeclaredTheOriginalHasItsOwnKeysAndRefusals) {
     expect_changed(false);
 }
 
+TEST_F(AfterARehearsal, ThatIsNotDeclaredABackupKnowsThePlantsOwnLists) {
+    add_valve("PV-201");
+    const StateFolder original = state;
+    copy_to("copy");
+    add_valve("PV-202");
+    state = original;
+    restore();
+    EXPECT_EQ(known_numbering(state).directory.version, 3);
+    EXPECT_EQ(plants_own_lists(state).devices.back().name, "PV-201");
+}
+
 TEST_F(CopiedState, ThatWasTheRealPlantPassesItsChangesToTheOriginal) {
     expect_changed(false);
     change_a_copy(Use::plant);
     expect_changed(true);
 }
 
+TEST_F(RestoredState, OnANewMachineTheBackupThatItCameFromCatchesUpToo) {
+    fs::remove_all(state_home().value() / "originals");
+    // A file system's clock is coarse.
+    std::this_thread::sleep_for(20ms);
+    restore();
+    record_keys(state, PlantKeys{}.with_new_hop_key());
+    recall_renewals({backup});
+    EXPECT_EQ(StateKeys({backup}).renewed.hop_renewals, 1);
+}
+
+TEST_F(RestoredState, ThatIsADrillSaysSoInItsPartsFoldersUntilItIsNone) {
+    net::write_private_file(state.root / drill_file, "");
+    again();
+    EXPECT_TRUE(fs::exists(state.gateway("GW-1") / drill_file));
+    EXPECT_TRUE(fs::exists(state.client(operator_client) / drill_file));
+    fs::remove(state.root / drill_file);
+    again();
+    EXPECT_FALSE(fs::exists(state.gateway("GW-1") / drill_file));
+    EXPECT_FALSE(fs::exists(state.client(operator_client) / drill_file));
+}
+
 // It leaves the same files as a rehearsal of the upgrade.
 TEST_F(CopiedState, KnownIssueThatThePlantMovedToUnderAnEarlierReleaseLeavesTheOriginalItsRetiredKeys) {
     fs::remove_all(state_home().value() / "originals");
+    fs::remove(state.root / ".recorded");
     // A file system's clock is coarse.
     std::this_thread::sleep_for(20ms);
     change_a_copy(Use::plant);

@@ -50,6 +50,7 @@ class CopiedState(SpreadTest):
         own = self.device_file()
         # Releases up to 0.3.0 kept no such record.
         shutil.rmtree(self.scratch / "home/punctual/originals", ignore_errors=True)
+        (self.state / ".recorded").unlink(missing_ok=True)
         copy, rehearsal = self.run_a_copy()
         self.punctual("renew", "plant-key", "--state", copy)
         self.punctual("renew", "authority", "--state", copy)

@@ -148,7 +148,7 @@ void Administrator::greet(LinkId link, const wire::ListsSaved& report) {
         keys_ = StateKeys(state_).renewed;
         // Keys and lists revoke devices, so it must have them before it serves.
         wire_.send(link, encode_message<wire::FromAdministrator>(message, wire::Renewal{keys_}));
-        const wire::DirectoryUpdate known{known_numbering(state_).directory};
+        const wire::DirectoryUpdate known{plants_own_lists(state_)};
         if (known.directory.version > report.directory.version)
             wire_.send(link, encode_message<wire::FromAdministrator>(message, known));
     }

@@ -25,6 +25,9 @@ struct Original {
     static auto fields(auto& self) { return std::tie(self.path, self.first_born_ns); }
 };
 
+/// In each folder that this release has recorded as an original, and so in the backups of one.
+constexpr std::string_view recorded_file = ".recorded";
+
 std::optional<Path> record_of(const StateFolder& state) { return outside_copy(state, "originals", ""); }
 
 std::optional<Original> read_original(const Path& record) try {
@@ -80,7 +83,8 @@ std::optional<StateFolder> find_original(const StateFolder& state) try {
     const std::optional<Original> before = read_original(*record);
     Original own{fs::canonical(state.root), born_ns(state)};
     if (std::error_code gone; before && !fs::equivalent(before->path, state.root, gone)) {
-        if (own.first_born_ns != 0 && own.first_born_ns < before->first_born_ns) {
+        const bool is_older = own.first_born_ns != 0 && own.first_born_ns < before->first_born_ns;
+        if (is_older && !fs::exists(state.root / recorded_file)) {
             set_aside_records(state, before->path);
         } else if (is_in_place({before->path}, *record)) {
             return StateFolder{before->path};
@@ -91,6 +95,7 @@ std::optional<StateFolder> find_original(const StateFolder& state) try {
         net::make_private_folder(record->parent_path());
         net::write_private_file(*record, host::setup_text(own));
     }
+    if (!fs::exists(state.root / recorded_file)) net::write_private_file(state.root / recorded_file, "");
     return std::nullopt;
 } catch (const std::system_error&) {
     // The folder is not yet provisioned, or nothing can be recorded outside it, and so nothing reaches another.

@@ -8,6 +8,7 @@
 #include "punctual/host/log_line.hpp"
 #include "punctual/host/setup_file.hpp"
 #include "punctual/live/provisioning/gateway_setup.hpp"
+#include "punctual/live/provisioning/original.hpp"
 #include "punctual/live/provisioning/outside_records.hpp"
 #include "punctual/plant/plant.hpp"
 
@@ -21,6 +22,9 @@ constexpr int last_shared_format = 4;
 
 /// Each later format has its own, so that an earlier release can still start from its backup.
 std::string extension_of(int format) { return format > last_shared_format ? fmt::format(".{}.json", format) : ".json"; }
+
+/// Unlike the copy of the numbers, this is never written by a folder that may be a rehearsal.
+Path own_numbering_in(const Path& notes) { return notes / ("numbering" + extension_of(numbering_format())); }
 
 /// Provisioning writes them only after the files that they are made from.
 bool has_parts(const StateFolder& state) {
@@ -66,6 +70,15 @@ Numbering known_numbering(const StateFolder& state) {
     return numbering;
 }
 
+Directory plants_own_lists(const StateFolder& state) {
+    Directory lists = load_numbering(state.root / numbering_file).directory;
+    const auto notes = record_to_read(state, notes_kind, "");
+    if (!notes || !fs::exists(own_numbering_in(*notes))) return lists;
+    Directory outside = load_numbering(own_numbering_in(*notes)).directory;
+    if (outside.version > lists.version && clash(lists, outside).empty()) return outside;
+    return lists;
+}
+
 void save_numbering(const StateFolder& state, const Numbering& numbering) {
     const std::string text = to_text(numbering);
     net::write_private_file(state.root / numbering_file, text);
@@ -76,6 +89,10 @@ void save_numbering(const StateFolder& state, const Numbering& numbering) {
     try {
         net::make_private_folder(copy->parent_path());
         net::write_private_file(*copy, text);
+        if (const auto notes = record_to_write(state, notes_kind, "")) {
+            net::make_private_folder(*notes);
+            net::write_private_file(own_numbering_in(*notes), text);
+        }
     } catch (const std::system_error& error) {
         host::log_line(
             fmt::format("no copy is kept outside the state folder, so back that up again: {}", error.what()));

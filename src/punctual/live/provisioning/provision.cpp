@@ -107,10 +107,22 @@ void list_endpoints(Directory& next, const Directory& before, const client::Addr
     }
 }
 
+/// A part's folder may be copied out of a drill, and must still be one. The operator's own `drill` files stay.
+void follow_drill(const StateFolder& state, const Path& folder) {
+    const std::string text = "This folder is from a drill.\n";
+    const Path file = folder / drill_file;
+    if (!fs::exists(file)) {
+        if (is_drill(state)) net::write_private_file(file, text);
+    } else if (!is_drill(state) && fs::is_regular_file(file) && net::read_file(file) == text) {
+        fs::remove(file);
+    }
+}
+
 /// Keeps the folder's credential if it is the right one.
 void write_access(const StateFolder& state, const Path& folder, const net::Identity& identity) {
     net::make_private_folder(folder);
     refresh(folder / client::addresses_file, net::read_file(state.root / client::addresses_file));
+    if (identity.rights != net::Rights::air && identity.rights != net::Rights::device_host) follow_drill(state, folder);
     // Last, since it is what makes the client exist.
     const Path file = folder / client::credential_file;
     const net::Credential authority{net::read_file(state.authority())};
@@ -228,6 +240,7 @@ void provision(const StateFolder& state, Plant& plant, const client::Addresses& 
     write_access(state, state.client(operator_client), {std::string(operator_client), net::Rights::commander});
     for (const Path& client : folders_in(state.clients())) {
         refresh(client / client::addresses_file, to_toml(addresses));
+        follow_drill(state, client);
     }
     write_sites(state.air(), plant);
 }
