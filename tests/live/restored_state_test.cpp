@@ -149,6 +149,8 @@ TEST_F(AfterARehearsal, ThatIsNotDeclaredTheOriginalHasItsOwnKeysAndRefusals) {
     addresses.gateways = {{"GW-1", {.port = 5}}, {"GW-2", {.port = 6}}, {"GW-3", {.port = 7}}};
     again();
     note_ungranted(state, {.channels = true});
+    // As if it had renewed under an earlier release.
+    record_keys(state, PlantKeys{}.with_new_hop_key());
     EXPECT_THAT([&] { refuse_undeclared_copy(state); }, ThrowsMessage<BadInput>(HasSubstr(original.root.string())));
     state = original;
     EXPECT_NO_THROW(refuse_undeclared_copy(state));

@@ -30,9 +30,10 @@ void set_text(const Path& file, const std::string& text) {
 }  // namespace
 
 std::optional<Path> record_to_write(const StateFolder& state, std::string_view kind, std::string_view extension) {
-    // What `apply` found on a copy says nothing of the original. Its revocations and numbers are safer kept.
+    // A copy's keys and refusals need not be the plant's. Its revocations and numbers are safer kept.
     const bool is_copy = find_original(state).has_value();
-    if (fs::exists(state.root / drill_file) || (is_copy && kind == notes_kind)) return std::nullopt;
+    if (is_copy && (kind == renewals_kind || kind == notes_kind)) return std::nullopt;
+    if (fs::exists(state.root / drill_file)) return std::nullopt;
     return outside_copy(state, kind, extension);
 }
 
