@@ -137,15 +137,35 @@ TEST(AssumedMisses, KnownIssueOneCrashOfItsControllerKeepsASoundSensorOut) {
     expect_known_issue(plant.status().state, {.right = FlowState::admitted, .at_worst = FlowState::refused});
 }
 
-TEST(AssumedMisses, KnownIssueACrashHidesAMissOfASlowSensor) {
-    int most_hidden = 0;
+/// By period in milliseconds, and q.
+struct CrashInASilence : testing::TestWithParam<std::pair<int, double>> {
+    Duration period = GetParam().first * 1ms;
+    double q = GetParam().second;
+};
+INSTANTIATE_TEST_SUITE_P(Sensors, CrashInASilence,
+                         testing::Values(std::pair(100, 0.99), std::pair(400, 0.95), std::pair(400, 0.99),
+                                         std::pair(400, 0.995), std::pair(510, 0.9), std::pair(510, 0.996),
+                                         std::pair(700, 0.997), std::pair(1000, 0.95), std::pair(1000, 0.997),
+                                         std::pair(1000, 0.998)));
+
+TEST_P(CrashInASilence, HidesNoMiss) {
     for (Duration unheard = 0ms; unheard < 2200ms; unheard += 70ms) {
-        Plant plant(1s, 1s, 0.997);
+        Plant plant(period, period, q);
         plant.run(10s + 3 * unheard);
         crash(plant, unheard);
-        most_hidden = std::max(most_hidden, plant.missed - plant.charged());
+        EXPECT_GE(plant.charged(), plant.missed) << to_ms(unheard);
     }
-    expect_known_issue(most_hidden, {.right = testing::Eq(0), .at_worst = testing::Eq(1)});
+}
+
+TEST(AssumedMisses, CoverASilenceThatBeginsJustBeforeACalmSensorsReading) {
+    for (Duration calm = 12s; calm < 30s; calm += 1s) {
+        Plant plant(1s, 50ms, 0.95);
+        plant.run(calm);
+        plant.run_until_due_in(20ms);
+        plant.prove(pressure);
+        crash(plant, 1050ms);
+        EXPECT_GE(plant.charged(), plant.missed) << to_ms(calm);
+    }
 }
 
 TEST_F(GasDetector, LosesNothingByAControllerThatExitsBeforeItHasHeardIt) {

@@ -20,6 +20,8 @@ constexpr double slowest_fades_by = 0.99;
 constexpr Duration usual_silence = 400ms;
 // A controller that is seen to stop had saved all that was due this long before.
 constexpr Duration unsaved_at_a_stop = usual_silence + beat_period;
+// A budget that is this many times the readings of a lease can be charged them all at each crash.
+constexpr int ample_leases = 20;
 // A checkpoint is renewed so much before its time, since it waits for the next beat.
 constexpr Duration renewal_lead = 2 * beat_period;
 // By then the device has usually answered its grant with a report, which costs the gateways nothing.
@@ -209,8 +211,7 @@ void ReadingFlow::settle(Lookout& lookout) {
             follow_exit(lookout);
             if (const std::optional<Instant> due = renewal()) lookout.passed(*due - renewal_lead);
             // By then, its checkpoint allows for too little.
-            if (admission().admitted() && pace().declared() < usual_silence)
-                lookout.passed(settled_until_ + usual_silence);
+            if (admission().admitted() && saves_in_a_silence()) lookout.passed(escrow_for_a_stop_lasts_until());
             if (admission().admitted() && may_burst(spec())) lookout.passed(silent_too_long_at());
             // Only a promised miss can make a mark due.
             const Instant promised_from = admission().admitted() ? admission().admitted_from() : around().now;
@@ -539,6 +540,17 @@ int ReadingFlow::reserve(int budget) const {
 
 Instant ReadingFlow::silent_too_long_at() const { return settled_until_ + pace().declared() + usual_silence; }
 
+bool ReadingFlow::saves_in_a_silence() const {
+    return pace().declared() < usual_silence || (notice / pace().declared() + 1) * ample_leases > budget();
+}
+
+Instant ReadingFlow::escrow_for_a_stop_lasts_until() const {
+    if (pace().declared() < usual_silence) return settled_until_ + usual_silence;
+    const Duration spacing = scaled(pace().declared(), untold_gap);
+    const Instant next_sent = std::max(settled_until_, last_arrived_ + spacing);
+    return next_sent + (unsaved_at_a_stop / pace().declared() + 1) * spacing - renewal_lead;
+}
+
 std::int64_t ReadingFlow::many_waiting() const { return waiting_.size() > briefly_waiting ? std::ssize(waiting_) : 0; }
 
 std::int64_t ReadingFlow::before_exit(Duration spacing) const {
@@ -584,10 +596,13 @@ Unsaved ReadingFlow::unsaved_at(Duration spacing) const {
         return in_queue +
                static_cast<int>(std::min({before_exit(spacing), silence / spacing + 1 + many_waiting(), before_mark}));
     };
-    return {lost_in(notice), lost_in(around().now < settled_until_ + usual_silence ? unsaved_at_a_stop : notice)};
+    const Instant silent_from =
+        std::min(settled_until_ + usual_silence, saves_in_a_silence() ? escrow_for_a_stop_lasts_until() : never);
+    return {lost_in(notice), lost_in(around().now < silent_from ? unsaved_at_a_stop : notice)};
 }
 
 std::optional<Serial> ReadingFlow::complete(SavedBudget& saving) {
+    if (!saves_in_a_silence()) saving.own.if_stopped = saving.own.if_cut_off;
     if (may_speed_up())
         saving.own.if_alarm = static_cast<std::uint16_t>(std::min(unsaved_at(spec().min_period).if_cut_off, budget()));
     if (next_ && saving.own.if_cut_off > 0) {

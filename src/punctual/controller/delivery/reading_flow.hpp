@@ -66,6 +66,11 @@ private:
     /// When a checkpoint that is written now would have to be renewed, if it is to say that the next reading is not
     /// among its further misses.
     [[nodiscard]] std::optional<Instant> renewal() const;
+    /// Whether a silence is sure to be saved in time. If not, a controller that stops leaves a whole lease to be
+    /// charged.
+    [[nodiscard]] bool saves_in_a_silence() const;
+    /// If no news has come by then, the checkpoint must allow for a whole lease.
+    [[nodiscard]] Instant escrow_for_a_stop_lasts_until() const;
     /// Saves when a planned exit begins, and again if it does not come.
     void follow_exit(Lookout& lookout);
     /// The most readings this far apart that a planned exit has left open.
