@@ -129,12 +129,42 @@ void crash(Plant& plant, Duration unheard) {
     plant.run(50s);
 }
 
-TEST(AssumedMisses, KnownIssueOneCrashOfItsControllerKeepsASoundSensorOut) {
-    Plant plant(100ms, 100ms, 0.99);
+/// By period in milliseconds, and q. A whole lease's misses would leave none of these its reserve.
+struct SmallBudget : testing::TestWithParam<std::pair<int, double>> {
+    Duration period = GetParam().first * 1ms;
+    double q = GetParam().second;
+};
+INSTANTIATE_TEST_SUITE_P(Sensors, SmallBudget,
+                         testing::Values(std::pair(50, 0.99), std::pair(100, 0.99), std::pair(500, 0.997),
+                                         std::pair(1000, 0.997), std::pair(1000, 0.998)));
+
+TEST_P(SmallBudget, OutlastsACrashOfItsController) {
+    for (Duration phase = 0ms; phase < 1s; phase += 170ms) {
+        Plant plant(period, period, q);
+        plant.run(20s + phase);
+        crash(plant, 0s);
+        EXPECT_EQ(plant.status().state, FlowState::admitted) << plant.status().reason;
+        EXPECT_THAT(plant.seat->marks(pressure), testing::IsEmpty());
+    }
+}
+
+TEST_P(SmallBudget, DoesSoAfterAPauseInItsReadings) {
+    Plant plant(period, period, q);
     plant.run(20s);
+    plant.next_reading += 450ms;
+    plant.next_proof = plant.next_reading;
+    plant.run(10s);
     crash(plant, 0s);
-    ASSERT_EQ(plant.missed, 0);
-    expect_known_issue(plant.status().state, {.right = FlowState::admitted, .at_worst = FlowState::refused});
+    EXPECT_EQ(plant.status().state, FlowState::admitted) << plant.status().reason;
+}
+
+TEST_P(SmallBudget, StillKeepsItsWindowInAnOutageAfterTheCrash) {
+    Plant plant(period, period, q);
+    plant.run(20s);
+    crash(plant, 250ms);
+    plant.heard = false;
+    plant.run(5s);
+    EXPECT_LE(plant.missed, plant.status().budget);
 }
 
 /// By period in milliseconds, and q.

@@ -212,6 +212,7 @@ void ReadingFlow::settle(Lookout& lookout) {
             if (const std::optional<Instant> due = renewal()) lookout.passed(*due - renewal_lead);
             // By then, its checkpoint allows for too little.
             if (admission().admitted() && saves_in_a_silence()) lookout.passed(escrow_for_a_stop_lasts_until());
+            if (bars_successor(saved_for_a_stop_) && !bars_successor(unsaved().if_stopped)) save();
             if (admission().admitted() && may_burst(spec())) lookout.passed(silent_too_long_at());
             // Only a promised miss can make a mark due.
             const Instant promised_from = admission().admitted() ? admission().admitted_from() : around().now;
@@ -533,6 +534,15 @@ int ReadingFlow::at_risk() const {
 }
 
 int ReadingFlow::reserve(int budget) const {
+    return std::max(least_reserve(budget), full_reserve(budget) - succession_.further());
+}
+
+int ReadingFlow::least_reserve(int budget) const {
+    // A steady sensor's own readings are news enough for half, and the budget's rule ends an outage's promise sooner.
+    return may_burst(spec()) ? full_reserve(budget) : std::max(2, (full_reserve(budget) + 1) / 2);
+}
+
+int ReadingFlow::full_reserve(int budget) const {
     // A smaller budget ends an outage's promise sooner, so it needs no more than most of itself.
     return static_cast<int>(
         std::max<std::int64_t>(2, std::min<std::int64_t>(notice / spec().min_period + 2, budget * 3 / 4)));
@@ -549,6 +559,10 @@ Instant ReadingFlow::escrow_for_a_stop_lasts_until() const {
     const Duration spacing = scaled(pace().declared(), untold_gap);
     const Instant next_sent = std::max(settled_until_, last_arrived_ + spacing);
     return next_sent + (unsaved_at_a_stop / pace().declared() + 1) * spacing - renewal_lead;
+}
+
+bool ReadingFlow::bars_successor(int escrow) const {
+    return !may_burst(spec()) && admission().admitted() && budget() - escrow < least_reserve(budget());
 }
 
 std::int64_t ReadingFlow::many_waiting() const { return waiting_.size() > briefly_waiting ? std::ssize(waiting_) : 0; }
@@ -596,13 +610,14 @@ Unsaved ReadingFlow::unsaved_at(Duration spacing) const {
         return in_queue +
                static_cast<int>(std::min({before_exit(spacing), silence / spacing + 1 + many_waiting(), before_mark}));
     };
-    const Instant silent_from =
-        std::min(settled_until_ + usual_silence, saves_in_a_silence() ? escrow_for_a_stop_lasts_until() : never);
+    Instant silent_from = saves_in_a_silence() ? escrow_for_a_stop_lasts_until() : settled_until_ + usual_silence;
+    if (may_burst(spec())) silent_from = std::min(silent_from, settled_until_ + usual_silence);
     return {lost_in(notice), lost_in(around().now < silent_from ? unsaved_at_a_stop : notice)};
 }
 
 std::optional<Serial> ReadingFlow::complete(SavedBudget& saving) {
     if (!saves_in_a_silence()) saving.own.if_stopped = saving.own.if_cut_off;
+    saved_for_a_stop_ = saving.own.if_stopped;
     if (may_speed_up())
         saving.own.if_alarm = static_cast<std::uint16_t>(std::min(unsaved_at(spec().min_period).if_cut_off, budget()));
     if (next_ && saving.own.if_cut_off > 0) {

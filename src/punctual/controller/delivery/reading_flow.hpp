@@ -71,6 +71,11 @@ private:
     [[nodiscard]] bool saves_in_a_silence() const;
     /// If no news has come by then, the checkpoint must allow for a whole lease.
     [[nodiscard]] Instant escrow_for_a_stop_lasts_until() const;
+    /// The reserve with no misses assumed for earlier controllers, and the least to which those can lower it.
+    [[nodiscard]] int full_reserve(int budget) const;
+    [[nodiscard]] int least_reserve(int budget) const;
+    /// Whether this escrow alone would keep a steady sensor out after a crash. It is then lowered as soon as it can be.
+    [[nodiscard]] bool bars_successor(int escrow) const;
     /// Saves when a planned exit begins, and again if it does not come.
     void follow_exit(Lookout& lookout);
     /// The most readings this far apart that a planned exit has left open.
@@ -141,6 +146,7 @@ private:
     std::optional<Offered> last_offered_;
     Duration slowest_{};             ///< The longest that a reading has lately taken to come.
     Instant backlog_at_ = long_ago;  ///< When the queued readings last took half of what is left of the budget.
+    int saved_for_a_stop_ = 0;       ///< The `if_stopped` of its last checkpoint.
     PauseWatch pauses_;
     Instant rows_due_ = long_ago;
     std::size_t queries_ = 0;  ///< Since it was last admitted.

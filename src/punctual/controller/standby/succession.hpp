@@ -43,6 +43,8 @@ public:
     [[nodiscard]] int spent() const { return missed_.count() + further_; }
     /// The part of `spent` that nothing has shown to have happened.
     [[nodiscard]] int assumed() const { return missed_.assumed(record_) + further_; }
+    /// The part of that which stands for the escrows of other controllers.
+    [[nodiscard]] int further() const { return further_; }
     [[nodiscard]] const MissedReadings& missed() const { return missed_; }
     [[nodiscard]] SendingRecord& record() { return record_; }
     [[nodiscard]] const SendingRecord& record() const { return record_; }
