@@ -380,7 +380,11 @@ void Flow::heard(Instant at) {
 
 void Flow::heard(const Proof& proof) {
     heard(proof.sent_after);
-    if (proof.weak_hop) warnings_.on_warning(around_.now, *proof.weak_hop);
+    if (!proof.weak_hop) return;
+    warnings_.on_warning(around_.now, *proof.weak_hop);
+    // A valve that hears no answers is still heard, and may hear no command either.
+    if (spec_.direction == Direction::down && proof.weak_hop == spec_.device && pace_.last() > notice)
+        warnings_.presume_miss();
 }
 
 void Flow::follow_pace(Instant sent, std::int64_t messages, std::optional<Serial> serial) {
@@ -395,6 +399,7 @@ void Flow::follow_pace(Instant sent, std::int64_t messages, std::optional<Serial
 
 void Flow::count_on_time(Instant sent, Duration delay) {
     path_.on_time(spec_.q, admission_.admitted());
+    warnings_.on_time(sent);
     pace_.charge(sent, around_.now, 1);
     on_counted(1, 0);
     delays_.add(around_.now, spec_, delay);
