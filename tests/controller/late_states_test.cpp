@@ -51,6 +51,41 @@ TEST_F(LateStates, ASensorThatIsHeardButLosesEveryReadingIsMarkedWithinTwoSecond
     EXPECT_LE(time_to_mark_a_total_loss(400ms), 2s);
 }
 
+TEST_F(LateStates, KnownIssueATotalLossIsMarkedLateIfPeriodAndDeadlineExceedTwoSeconds) {
+    expect_known_issue(to_seconds(time_to_mark_a_total_loss(1500ms)), {.right = Le(2), .at_worst = Le(4)});
+}
+
+TEST_F(LateStates, KnownIssueAResultIsLateIfTheHostWakesTheControllerLate) {
+    Seat& seat = add({valve});
+    admit(seat, valve);
+    run_for(1s);
+    seat.results.clear();
+    receipt_delay = [] { return std::nullopt; };
+    command(seat);
+    const Instant due = now + spec_of(valve).deadline + 1s;
+    run_for(due - now - 10ms);
+    seat.running = false;
+    run_for(60ms);
+    seat.running = true;
+    while (seat.results.empty() && now < due + 1s) run_for(1ms);
+    ASSERT_EQ(seat.results.size(), 1);
+    expect_known_issue(to_ms(now - due), {.right = Le(0), .at_worst = Le(52)});
+}
+
+TEST_F(LateStates, KnownIssueNineCrashesOfItsControllerKeepAnIdleValveOut) {
+    spec_of(valve).period = spec_of(valve).min_period = 10s;
+    Seat* seat = &add({valve});
+    for (std::uint64_t controller = 1; controller <= 9; ++controller) {
+        run_for(15s);
+        ASSERT_EQ(seat->state(valve), FlowState::admitted) << controller;
+        seat->running = false;
+        for (FakeGateway& gateway : gateways) gateway.saw_stop.push_back(controller);
+        seat = &add({valve});
+    }
+    run_for(1min);
+    expect_known_issue(seat->state(valve), {.right = FlowState::admitted, .at_worst = FlowState::refused});
+}
+
 /// By period and deadline, in milliseconds. Two readings are due within 2 s.
 struct SlowerSensor : LateStates, testing::WithParamInterface<std::pair<int, int>> {
     SlowerSensor() { spec_of(level).deadline = GetParam().second * 1ms; }
