@@ -1,12 +1,11 @@
-# One crash of a controller refused sound sensors with small budgets (open)
+# One crash of a controller refused sound sensors with small budgets (partly open)
 
 - **Found by** a tester, a model.
 - **How it showed.** A sensor at 100 ms and q = 0.99 was charged 6 misses of 20, and one at 1 s and q = 0.997 was charged 3 of 6. Neither had its reserve left, so both were refused for 2,000 readings.
-- **Cause.** The escrow for a stop allowed for 0.5 s of silence, whatever the budget could spare. After any silence of 0.4 s it rose to a whole lease, and was not saved again when it fell.
-- **Tried.** Such a sensor gets an escrow that leaves its reserve, and is saved as soon as a reading is late. It is saved again when its readings resume.
-- **Not tried.** Ending the exposure at the successor's first serial. The exposure begins at the last checkpoint, which may be hours old, so that would refund nothing.
-- **What it left.** The escrow is still charged, since nobody saw those readings' fate. It is up to five misses at q = 0.99, so a second crash within 2,000 readings can keep the flow out. So can the first, if the budget has under 0.2 s to spare, or the controller was not seen to stop.
-- **Its cost.** Up to two checkpoints for each late reading of such a sensor.
-- **Tests.** `SmallBudget.OutlastsACrashOfItsController` and `SmallBudget.DoesSoLongAfterAPauseInItsReadings`.
-- **Why it was undone.** Seed 6 of the case `late-gateway` fell from 1.000 to 0.970, with marks for a weak link. That was not traced.
-  The work and its tests are in the commit "Fit a sensor's escrow and reserve to its pace", which the next one reverts.
+- **Cause.** The escrow for a stop allows for 0.5 s of silence, whatever the budget can spare. After any silence of 0.4 s it rose to a whole lease, and was not saved again when it fell.
+- **Fix.** Other controllers' escrows may take up to half of the reserve of a sensor that has no alarms. They are still charged in full, and the budget's rule marks the flow that much sooner in an outage, so the window holds.
+  An escrow that would keep such a sensor out is saved again as soon as it falls.
+- **What failed.** An escrow that was cut to what the budget could spare needed a checkpoint for each late reading. It was undone with [the first timer](crash-undercharges-a-slow-sensor.md).
+- **What is left.** A controller that is not seen to stop, as when its machine loses power, leaves a whole lease's readings charged. A sensor with alarms keeps its whole reserve, since its news in calm times is too sparse for less.
+- **Cost.** Until the assumed misses have aged, a shorter silence marks the sensor: about 1.3 s at 100 ms and q = 0.99. One more checkpoint follows each silence of such a sensor.
+- **Tests.** `Sensors/SmallBudget.*`. `AssumedMisses.KnownIssueAPowerCutOfItsControllerKeepsASoundSensorOut` shows what is left.

@@ -6,4 +6,4 @@
 **Cause:** not traced. The controller's own timer was late in the cases that were read.
 **Fix:** none yet.
 **Cost:** None.
-**Test:** none yet.
+**Test:** `LateStates.KnownIssueAResultIsLateIfTheHostWakesTheControllerLate` shows the late result. Nothing shows the flows that stayed out.

@@ -7,4 +7,4 @@
 - **Slower sensors.** Two misses running mark those in any case, but news took up to 3 s to make them certain. `ReadingFlow::loses_two` marks one that has kept its period once a reading that it offered is overdue, and by that period so is the next.
 - **What remains.** Where D and a period come to over 2 s, only one reading has missed by then. A sound path shows the same once in 1 / (1 - q) readings, so that is the fault model's loss that no hop sees.
 - **Cost.** A sensor that loses a reading and then skips its next is marked, though it has missed only once.
-- **Tests.** `LateStates.ASensorThatIsHeardButLosesEveryReadingIsMarkedWithinTwoSeconds`, `LateStates.ReadingsThatSuddenlyTakeMostOfALongDeadlineAreNotTakenForLost` and `SlowerSensor.*`.
+- **Tests.** `LateStates.ASensorThatIsHeardButLosesEveryReadingIsMarkedWithinTwoSeconds`, `LateStates.ReadingsThatSuddenlyTakeMostOfALongDeadlineAreNotTakenForLost` and `SlowerSensor.*`. `LateStates.KnownIssueATotalLossIsMarkedLate*` shows what remains.

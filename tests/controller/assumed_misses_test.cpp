@@ -129,6 +129,17 @@ void crash(Plant& plant, Duration unheard) {
     plant.run(50s);
 }
 
+TEST(AssumedMisses, KnownIssueAPowerCutOfItsControllerKeepsASoundSensorOut) {
+    Plant plant(100ms, 100ms, 0.99);
+    plant.run(20s);
+    ASSERT_EQ(plant.status().state, FlowState::admitted);
+    plant.kill_controller(false);
+    plant.start_controller();
+    plant.run(50s);
+    ASSERT_EQ(plant.missed, 0);
+    expect_known_issue(plant.status().state, {.right = FlowState::admitted, .at_worst = FlowState::refused});
+}
+
 /// By period in milliseconds, and q. A whole lease's misses would leave none of these its reserve.
 struct SmallBudget : testing::TestWithParam<std::pair<int, double>> {
     Duration period = GetParam().first * 1ms;

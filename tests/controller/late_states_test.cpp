@@ -86,6 +86,22 @@ TEST_F(LateStates, KnownIssueNineCrashesOfItsControllerKeepAnIdleValveOut) {
     expect_known_issue(seat->state(valve), {.right = FlowState::admitted, .at_worst = FlowState::refused});
 }
 
+TEST_F(LateStates, KnownIssueAStandbyIsRefusedAFastValveWhosePrimaryFroze) {
+    spec_of(valve).period = spec_of(valve).min_period = 20ms;
+    Seat& primary = add({valve});
+    Seat& standby = add({valve}, {.role = ControllerRole::standby});
+    const auto commands = [&](int) {
+        if (primary.running) command(primary);
+        command(standby);
+    };
+    repeat(750, 20ms, commands);
+    ASSERT_EQ(primary.state(valve), FlowState::admitted);
+    primary.running = false;
+    repeat(250, 20ms, commands);
+    ASSERT_TRUE(standby.controller.status(valve).in_charge);
+    expect_known_issue(standby.state(valve) == FlowState::admitted, {.right = true, .at_worst = false});
+}
+
 /// By period and deadline, in milliseconds. Two readings are due within 2 s.
 struct SlowerSensor : LateStates, testing::WithParamInterface<std::pair<int, int>> {
     SlowerSensor() { spec_of(level).deadline = GetParam().second * 1ms; }
