@@ -85,8 +85,9 @@ TEST(AStandbyWithNoValve, WritesTheMarkOfItsOwnLongPauseBesideAKeeper) {
             }
         }
         std::vector<FlowState> states;
-        for (const auto& [serial, state] : rows) states.push_back(state);
-        states.erase(std::unique(states.begin(), states.end()), states.end());
+        for (const auto& [serial, state] : rows) {
+            if (states.empty() || states.back() != state) states.push_back(state);
+        }
         return states;
     };
     using enum FlowState;
