@@ -149,6 +149,20 @@ TEST_F(WiredFaults, AMarkAfterTheControllersOwnPauseDoesNotBlameTheGateways) {
     for (const FlowStatus& status : seat.statuses) EXPECT_THAT(status.reason, testing::Not(HasSubstr("power")));
 }
 
+TEST_F(WiredFaults, NorDoesOneAfterABusyListenerThatCallsThePort) {
+    Seat& seat = add({level});
+    admit(seat, level);
+    seat.controller.history({.flow = level}, [&](const History& /*answer*/) {
+        for (int i = 0; i < 25; ++i) {
+            now += 100ms;
+            seat.controller.catch_up();
+        }
+    });
+    heartbeats(15s);
+    ASSERT_EQ(seat.marks(level).size(), 1);
+    EXPECT_THAT(seat.marks(level)[0].reason, HasSubstr("did not run for"));
+}
+
 TEST_F(WiredFaults, GatewaysThatWentDuringAPauseAreBlamedSoonAfter) {
     Seat& seat = add({level});
     admit(seat, level);

@@ -85,10 +85,6 @@ Controller::Logic::Logic(Instant now, const ControllerConfig& config, const Dire
 
 void Controller::Logic::move_clock(Instant now) {
     around.thawing = now - around.now > control::notice;
-    if (now - around.now > long_stall) {
-        around.stall = now - around.now;
-        around.stall_ended = now;
-    }
     around.now = std::max(around.now, now);
     if (next_gateway_review_ <= around.now) review_gateways();
     flows.review_due();
@@ -96,7 +92,12 @@ void Controller::Logic::move_clock(Instant now) {
 }
 
 void Controller::Logic::advance(Instant now) {
+    if (now - ran_at_ > long_stall) {
+        around.stall = now - ran_at_;
+        around.stall_ended = now;
+    }
     move_clock(now);
+    ran_at_ = around.now;
     if (next_beat_ <= around.now) beat();
     claims_.send_urgent();
     if (std::exchange(reviewed_takeover_, around.took_over) != around.took_over) flows.review_all();
@@ -648,6 +649,11 @@ void Controller::Logic::catch_up(Instant now, bool in_listener) {
                 if (control::Flow* found = withhold(notice, now)) missed.push_back(found);
             }
         }
+    }
+    // Marks fall due while a listener is busy, and its end is not yet known. Each new figure restates them.
+    if (const Duration busy = now - ran_at_; in_listener && busy > long_stall / 2) {
+        if (around.stall_ended <= ran_at_ || busy > 2 * around.stall) around.stall = busy;
+        around.stall_ended = now;
     }
     in_listener ? move_clock(now) : advance(now);
     for (control::Flow* each : missed) flows.review(*each);

@@ -101,6 +101,7 @@ private:
     /// The part of `advance` that brings flows' states up to date.
     void move_clock(Instant now);
 
+    Instant ran_at_ = around.now;  ///< The last `advance`. A listener that is busy since then keeps it from its links.
     Instant next_beat_;
     Instant next_culprit_review_ = control::long_ago;
     std::optional<control::Mirror> mirror_;
