@@ -1,4 +1,6 @@
 // What gateways remember of each flow's last arrival.
+#include "punctual/gateway/arrival_memory.hpp"
+
 #include <gmock/gmock.h>
 
 #include "gateway/cluster.hpp"
@@ -45,6 +47,16 @@ TEST(ArrivalMemory, OfAPeerHasWhatAGatewayForgetsAsItRestarts) {
     ASSERT_EQ(peer.arrivals.size(), 1);
     EXPECT_EQ(peer.arrivals[0].serial, last);
     EXPECT_TRUE(peer.arrivals[0].is_copy);
+}
+
+TEST(ArrivalMemory, VouchesForNothingFromBeforeAGatewayLeft) {
+    Directory lists;
+    ArrivalMemory memory(Instant{1s}, lists);
+    memory.on_directory(Instant{2s}, lists);
+    EXPECT_EQ(memory.answer(Instant{2s}, {}).started, Instant{1s});
+    lists.past.departures.push_back({Address{1}});
+    memory.on_directory(Instant{3s}, lists);
+    EXPECT_EQ(memory.answer(Instant{4s}, {}).started, Instant{3s});
 }
 
 TEST(ArrivalMemory, TakesNoCopyForLaterBecauseItCameLate) {

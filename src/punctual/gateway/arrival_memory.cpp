@@ -1,8 +1,14 @@
 #include "punctual/gateway/arrival_memory.hpp"
 
+#include <utility>
+
 #include "punctual/gateway/stored_format.hpp"
 
 namespace punctual {
+
+void ArrivalMemory::on_directory(Instant now, const Directory& lists) {
+    if (std::exchange(departures_, lists.past.departures) != lists.past.departures) started_ = now;
+}
 
 void ArrivalMemory::add(const Arrival& arrival) {
     keep({arrival.flow, arrival.serial, arrival.payload, arrival.sent_after});

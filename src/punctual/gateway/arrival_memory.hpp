@@ -11,7 +11,10 @@ namespace punctual {
 /// acknowledged is known to two gateways.
 class ArrivalMemory {
 public:
-    explicit ArrivalMemory(Instant now) : started_(now) {}
+    ArrivalMemory(Instant now, const Directory& lists) : started_(now), departures_(lists.past.departures) {}
+
+    /// A gateway that leaves takes its memory along, so this one then vouches only for what comes later.
+    void on_directory(Instant now, const Directory& lists);
 
     /// This gateway has heard it, and it is on two disks.
     void add(const Arrival& arrival);
@@ -24,6 +27,7 @@ private:
     void keep(const wire::LastArrival& arrival);
 
     Instant started_;
+    std::vector<Departure> departures_;
     std::map<FlowId, wire::LastArrival> last_;
 };
 

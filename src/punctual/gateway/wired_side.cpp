@@ -40,7 +40,7 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
                 .value_or(std::vector<wire::DateStep>{})),
       stores(now, config, directory.directory(), notes_at_start, {log, ring, clock}),
       replicator(config, log, ring, to_peers, clock, ports.drops, counters, std::bind_front(&Parts::on_safe, this)),
-      last_arrivals(now),
+      last_arrivals(now, directory.directory()),
       repair(config, log, ring, stores, clock, counters),
       clients(to_clients),
       checkpoints(config, notes_at_start, {log, directory, serial_blocks, stores, ring, clients, to_clients}),
@@ -225,6 +225,7 @@ void WiredSide::Parts::spread_directory(Instant now) {
     });
     ring.set_directory(newer);
     stores.set_directory(newer, was_level);
+    last_arrivals.on_directory(now, newer);
     repair.on_directory();
     for (const auto& [link, peer] : peer_links) ring.on_link_up(now, link, peer);
     // Boot counts and blocks of serials are told only as a link comes up.
