@@ -6,4 +6,5 @@
 - **Fix.** An observer that lacks two or more gateways tells two of the rest, whose pulses then ask controllers for every status.
 - **Not taken.** To send them to all gateways would multiply a large site's traffic to its observers by 30.
 - **Cost.** Up to two more copies of each status for such an observer. Gateways and controller must be of this release.
+- **Not traced.** 400 ms after a pause of 3 s of the controller, such observers had yet to show some of its marks. Observers that hear every gateway were not tried in that case.
 - **Test.** `Observers.ThatHearOneGatewayOfThree*`.

@@ -3,6 +3,7 @@
 
 #include "modbus_plant.hpp"
 #include "punctual/bridge/last_values.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::bridge {
 namespace {
@@ -165,24 +166,43 @@ TEST_F(Start, LetsTheGatewaysRestAfterLongSearches) {
     EXPECT_THAT(sample().numbers, ElementsAre(2));
 }
 
-TEST_F(Start, GivesThousandsOfSlowFlowsTheirValuesAtOnce) {
-    std::vector<FlowId> slow;
-    while (slow.size() < 3000) {
-        FlowEntry entry = plant.listed.flows.front();
-        entry.name += std::to_string(slow.size());
-        entry.spec.id = slow.emplace_back(static_cast<FlowId>(plant.listed.flows.size()));
-        entry.spec.period = 1min;
-        plant.listed.flows.push_back(entry);
-        plant.store(entry.spec.id, {1}, 1s);
+struct LargeStart : Start {
+    LargeStart() {
+        while (slow.size() < 3000) {
+            FlowEntry entry = plant.listed.flows.front();
+            entry.name += std::to_string(slow.size());
+            entry.spec.id = slow.emplace_back(static_cast<FlowId>(plant.listed.flows.size()));
+            entry.spec.period = 1min;
+            plant.listed.flows.push_back(entry);
+            plant.store(entry.spec.id, {1}, 1s);
+        }
+        large = std::make_unique<ProcessImage>(plant);
+        last_values = search(*large, false);
     }
-    ProcessImage large(plant);
-    last_values = search(large, false);
+    [[nodiscard]] std::ptrdiff_t without_value() const {
+        return std::ranges::count_if(
+            slow, [&](FlowId flow) { return large->sample(flow, plant.time).quality == Quality::none; });
+    }
+
+    std::vector<FlowId> slow;
+    std::unique_ptr<ProcessImage> large;
+};
+
+TEST_F(LargeStart, GivesThousandsOfSlowFlowsTheirValuesAtOnce) {
     all_answer(24h);
-    const auto without_value = std::ranges::count_if(
-        slow, [&](FlowId flow) { return large.sample(flow, plant.time).quality == Quality::none; });
-    EXPECT_EQ(without_value, 0);
+    EXPECT_EQ(without_value(), 0);
     plant.answer_queries();
     EXPECT_TRUE(last_values->done());
+}
+
+TEST_F(LargeStart, KnownIssueMostSlowFlowsHaveNoValueAfterTenSecondsIfTwoGatewaysHaveRestarted) {
+    all_answer(0s);
+    plant.search_time = 5ms;
+    for (const Instant until = plant.time + 10s; plant.time < until; plant.time += 10ms) {
+        last_values->poll();
+        plant.answer_queries();
+    }
+    expect_known_issue(without_value(), {.right = 0, .at_worst = testing::Le(2200)});
 }
 
 TEST_F(Start, NeverGoesBackToAnEarlierValue) {
