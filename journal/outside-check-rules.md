@@ -73,6 +73,7 @@ A run in which a main rule was never put to the test fails as `untried`, and one
 | [operations.md](../docs/operations.md), [security.md](../docs/security.md) and [integration.md](../docs/integration.md) | rule |
 |---|---|
 | `apply` puts a change in force, and turns an impossible deadline down. A longer deadline holds only while it is in force | `not_applied`, `late` |
+| A revocation brings a new hop key by the end of the run | `not_applied` |
 | Each controller hears of a change within 3 s of reaching the gateways, which still have it at the end | `not_told` |
 | A device is not heard with a key that was taken away, and is with its new one | `old_key`, `not_joined` |
 | From 2 s after one gateway is told, a revoked reader gets no row, except from a gateway that has just been away | `revoked` |

@@ -162,6 +162,15 @@ class DrawnTest(Doctoring):
         (self.record / "changes/apply-2.json").write_text('{"kept": [], "version": 4, "told": ["GW-1"]}')
         self.assertEqual(len(judge(self.plant, self.record).broken["not_applied"]), 2)
 
+    def test_a_mesh_that_never_takes_its_new_key(self) -> None:
+        last = max((self.record / "changes").glob("apply-*.json"))
+        last.write_text(json.dumps(json.loads(last.read_text()) | {"unfinished": "It still uses the old key"}))
+        closing = self.record / "changes/closing.json"
+        closing.write_text(last.read_text())
+        self.assert_caught("not_applied")
+        closing.write_text('{"differences": []}')
+        self.assertNotIn("not_applied", judge(self.plant, self.record).broken)
+
     def test_a_controller_that_hears_of_changes_late(self) -> None:
         self.doctor(STANDBY, "directory", "", lambda lines: [shifted(line, micros(4)) for line in lines])
         self.assert_caught("not_told")

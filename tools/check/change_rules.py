@@ -4,7 +4,7 @@ from typing import Any
 
 import audit
 
-from check.changes import LOOSER
+from check.changes import CLOSING_APPLY, LOOSER
 from check.gateway_rules import RECONNECT, absences
 from check.plan import SWEEPER, Fault
 from check.record import Life, Record, micros, overlaps, span_of
@@ -72,7 +72,17 @@ def check_deadline(record: Record, name: str, life: Life, verdict: Verdict) -> N
             verdict.expect("late", time - sent[payload] <= first, f"{name} at {life.seat}: {payload} at {time} us")
 
 
+def check_hop_key(record: Record, verdict: Verdict) -> None:
+    """An `apply` may be stopped as it waits for the key that a revocation brings, but a later one must finish."""
+    closing = record.folder / CLOSING_APPLY
+    for _, outcome in outcomes(record)[-1:]:
+        if "unfinished" in outcome:
+            last = json.loads(closing.exists() and closing.read_text() or "{}")
+            verdict.expect("not_applied", bool(last) and "unfinished" not in last, f"at the end: {last or outcome}")
+
+
 def check_changes(record: Record, verdict: Verdict) -> None:
+    check_hop_key(record, verdict)
     for fault, outcome in outcomes(record):
         check_outcome(record, fault, outcome, verdict)
         if "version" not in outcome:

@@ -5,6 +5,7 @@ from pathlib import Path
 from check.plan import Fault, rows_of
 
 Row = dict[str, str]
+CLOSING_APPLY = "changes/closing.json"
 TWIN = "-twin"
 LOOSER = 2
 # No path is this fast, so the flow must stay as it was.

@@ -7,7 +7,7 @@ import time
 from dataclasses import asdict, replace
 
 from check import disks
-from check.changes import Lists
+from check.changes import CLOSING_APPLY, Lists
 from check.plan import SEATS, SWEEPER, Fault
 from check.stage import Stage
 
@@ -129,6 +129,13 @@ class Player:
         return [replace(fault, at_s=fault.at_s + late_s, for_s=fault.for_s - late_s)
                 for fault in filter(Fault.on_the_air, self.plan.faults)]
 
+    def apply_again(self) -> None:
+        """If the last `apply` was stopped, one more shows whether the mesh has taken its new key by now."""
+        for name in list(self.cast.applies)[-1:]:
+            if "unfinished" in self.cast.output(name).read_text():
+                with open(self.cast.record / CLOSING_APPLY, "w") as file:
+                    subprocess.run([*self.cast.command(name, 1), "--wait=3"], stdout=file)
+
     def sweep(self) -> None:
         self.stage.kill([*SEATS, *self.cast.devices, "air"])
         self.stage.start(SWEEPER)
@@ -150,6 +157,7 @@ class Player:
         failed = self.failed + stage.failed()
         if self.share.field:
             played += self.played_by_the_air() + self.plan.of_type("take_over")
+            self.apply_again()
             self.sweep()
         else:
             stage.wait_until(self.plan.stop_s + DRAIN_S + SWEEP_S)
