@@ -56,3 +56,15 @@ Another model read the later arguments. Two hold: nothing can tell when every di
 | A sensor whose period and D exceed 2 s is marked late | Probes |
 | A cut-off controller's power cut loses its last marks | Sync a note beforehand |
 | A new plant with half of its gateways is never ready | The operator's word |
+
+## From 1f756eb5 to 53178ee2
+
+The reader is again a model that wrote none of this, and its designs are on paper.
+
+| case | verdict | why |
+|---|---|---|
+| [Only the operator can say that a founder never ran](bugs/second-provision-spends-budgets.md) | Fails | Its own table has a design: a plant begins only once all its gateways have met. Then one disk that has met nobody proves that nothing was confirmed. The price is that a new plant waits for its last gateway. The argument holds if any majority may found the plant, and only gateways' disks and the state folder are asked. So `--never-ran` is a fair choice, and the bug stays open |
+| [A cut-off controller that is killed during a slow write loses its marks](bugs/slow-client-disk-delays-mark.md) | Fails | Shared memory outlives a kill, and waits for no disk. It holds for a power cut while the disk stalls |
+| [No design catches a short stall of the broker](bugs/known-k16-stale-good-after-broker-stall.md) | Holds | The bridge can't change what it has sent, and MQTT's expiry is in whole seconds. Longer stalls can still be caught, as that file says |
+| [The first Modbus write to a slow flash](bugs/modbus-first-write-lost-on-a-slow-flash.md) | Not claimed, and would fail | No design moves the valve within D if the fence's sync begins with the write and outlasts D. But the server could send an opening, and answer with an exception until the valve has reported, so that no accepted write is lost |
+| [Equal readings](bugs/reading-twice-after-clock-step.md), and [a move under 0.3.0](bugs/rehearsal-renews-the-real-plant.md) | Not claimed | Each file names a design that would do, and its price |

@@ -167,3 +167,27 @@ A model that wrote none of the changes read them, and ran nothing. The checkers 
 | `StagesAndFaults` | Delivery is excused in the new stage `released` |
 | `AStandbyKeepsTheMarks*`, `Notes.OfAControllerThatIsKilledWhileCutOff*` | Easier set-ups |
 | `TheOnlyCommand*` | It sends an opening first, which only `punctual send` does by default |
+
+## From f12d90a6 to 53178ee2
+
+A model that wrote none of the changes read every line that they removed or changed in an existing test, in `tests/support` and in `tools/check`. It ran no test. The swarm, the report and the radio are unchanged.
+
+| looser | how |
+|---|---|
+| `tools/check`, `not_applied`, dd74ceed | A mesh that never took its new hop key would have passed. 53178ee2 [closed that](outside-check-and-the-hop-key.md). The key is now due by the end of the run, where it was due in 8 to 24 s, which the manual never promised. `old_key` judges nothing if a replacement's `apply` outlasts the device's restart at 5 s, and such a run no longer fails |
+| `KeyRenewer` | It gives the switch to every running gateway, so the stories no longer show one gateway passing it to the rest. A live test does: `test_the_gateways_finish_a_switch*` |
+| `CopiedState.ThatWasTheRealPlant*` | The old folder is renamed first. A move under 0.3.0, which 1f756eb5 got right, is now a known issue |
+| `Splits.KnownIssueARestartedValveObeys*`, `Charge.*`, `RivalTerms.*`, `MessageLists.*`, `ChangingUnlikeChannels.*` | Two fixes were undone with their tests, and both bugs are listed again. These tests are as at 6e4052f7, so the last allows a mean of 18 marks again, and not 9 |
+
+| other edits | verdict |
+|---|---|
+| `Start.*` of Modbus | Stricter. Ages are exact, and the clocks really step. The old floor of 2,200 flows stays in `LargeStart.KnownIssue*` |
+| `CrashInASilence.*`, `SmallBudget.*` | Stricter. Each keeps the old expected failure's case, and demands the right answer |
+| The expected failures of a stalled broker, stale links, an undeclared rehearsal, the order of changes and slow new disks | Stricter. Each is now a plain test. The rehearsal's expects a refusal |
+| `GivenUpSensor.*` | Stricter by one assertion |
+| `Probes.*`, `BrokerLag.*` | As strict. The bound is the same 322 ms, and 9 ms follows the shorter gap between probes |
+| `test_the_marks_of_a_controller_that_is_killed_while_cut_off*` | As strict. The kill could come before the row that it asks for. It now follows the later of two events |
+| `DifferingStandby.AndAnotherDoNotAnswerEachOther` | As strict. Rows must equal the real admissions, so one restatement still fails it |
+| The rest | As strict. Shared code moved, or fixtures gained what the new code reads |
+
+The swarm's seeds are unchanged, but they pass [by another draw](bugs/crash-undercharges-a-slow-sensor.md): three of them failed with parts of one fix, and were not traced.
