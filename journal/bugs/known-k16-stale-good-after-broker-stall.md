@@ -28,7 +28,7 @@ We had guessed that QoS 2 only moves the stall to the last packet. With mosquitt
 **Fix.** The bridge makes the first half of QoS 2 by itself. A message waits in an `Outbox` until the broker has answered a probe that was sent after it, and its quality is judged then. So nothing that is read after a stall has begun goes out as `good` once it is old, however short the stall.
 The test saw 4 old readings before, from 67 to 267 ms into the stall, and none after.
 
-**Cost.** Each message is later by a round trip to the broker and up to 20 ms. A stall of over 250 ms now costs the readings of its first 250 ms too. A reading that outlives `period_ms` + `deadline_ms` on a long route says `stale`, where it said `good`.
+**Cost.** Each message is later by a round trip to the broker and up to 20 ms. A stall of over 250 ms now costs the readings of its first 250 ms too. A reading that outlives `period_ms` + `deadline_ms` on a long route says `stale`, where it said `good`. A tester measured 1 ms more on loopback. With 100 ms each way, readings were 334 ms old for 126, and all 99 of a 50 ms sensor with D = 120 ms were `stale`.
 
 **Still open.** A stall that begins between the answer and the broker's reading of what that let go passes those readings on, which are 10 ms of the plant's. QoS 2 would catch these after a stall that outlasts their expiry, which is in whole seconds. No design catches a shorter one.
 

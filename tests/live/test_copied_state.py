@@ -5,7 +5,7 @@ import subprocess
 from pathlib import Path
 from unittest import mock
 
-from live_plant import eventually
+from live_plant import GATEWAYS, eventually
 from spread_plant import SpreadTest, takes_calls
 
 
@@ -63,6 +63,14 @@ class CopiedState(SpreadTest):
     def test_a_copy_that_reaches_the_plants_own_gateways_renews_them(self) -> None:
         self.spread()
         self.punctual("renew", "hop-key", "--state", shutil.copytree(self.state, self.scratch / "copy"))
+
+    def test_a_renewal_from_such_a_copy_reaches_the_original(self) -> None:
+        self.spread()
+        own = self.device_file()
+        self.punctual("renew", "plant-key", "--force", "--state", shutil.copytree(self.state, self.scratch / "copy"))
+        self.stop_gateways(*GATEWAYS)
+        self.punctual("provision", self.plant, "--addresses", self.write_addresses(), "--state", self.state)
+        self.assertNotEqual(self.device_file(), own)
 
     def test_a_drill_does_not_reach_the_real_plant_even_at_its_addresses(self) -> None:
         self.spread()

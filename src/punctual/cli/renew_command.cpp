@@ -28,9 +28,12 @@ public:
         if (!std::set<std::string>{"", "certificates", "authority", "hop-key", "plant-key"}.contains(what))
             throw BadInput("name one thing to renew: certificates, authority, hop-key or plant-key");
         if (stolen_ && what != "authority") throw BadInput("--stolen is for `punctual renew authority`");
-        const live::StateFolder state = plant_.state();
+        live::StateFolder state = plant_.state();
         live::require_provisioned(state);
-        if (!what.empty() && what != "certificates") live::refuse_undeclared_copy(state);
+        if (!what.empty() && what != "certificates") {
+            live::refuse_undeclared_copy(state);
+            state.renews_real_plant = true;
+        }
         const net::Descriptor lock = live::lock_for_change(state);
         renewal::GatewayPoll gateways(state, from_seconds(watch_s_));
         renewal::Certificates certificates(state, gateways, scaled(24h, days_));

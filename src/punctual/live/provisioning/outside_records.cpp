@@ -32,7 +32,7 @@ void set_text(const Path& file, const std::string& text) {
 std::optional<Path> record_to_write(const StateFolder& state, std::string_view kind, std::string_view extension) {
     // A copy's keys and refusals need not be the plant's. Its revocations and numbers are safer kept.
     const bool is_copy = find_original(state).has_value();
-    if (is_copy && (kind == renewals_kind || kind == notes_kind)) return std::nullopt;
+    if (is_copy && ((kind == renewals_kind && !state.renews_real_plant) || kind == notes_kind)) return std::nullopt;
     if (fs::exists(state.root / drill_file)) return std::nullopt;
     return outside_copy(state, kind, extension);
 }

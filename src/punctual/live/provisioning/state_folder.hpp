@@ -21,6 +21,8 @@ inline Path device_file(const Path& folder, std::string_view name) { return fold
 /// can be copied to the part's own machine.
 struct StateFolder {
     Path root;
+    /// Unless it is a drill, its renewals are known to be the real plant's, even if it is a copy.
+    bool renews_real_plant = false;
 
     [[nodiscard]] Path authority() const { return root / "authority.pem"; }
     [[nodiscard]] Path plant_key() const { return root / "plant.key"; }
