@@ -337,6 +337,8 @@ TEST_F(RestoredState, SkipsNoBootCountAfterAKillAlone) {
     advance_boot_counts(state, nodes);
     host::BootCounterFile(counter).write(5);
     const Path copy = outside_copy(state, "boots", "").value();
+    // Files are dated by a coarse clock. A copy that got the counter's own date would be waited for in vain.
+    std::this_thread::sleep_for(50ms);
     for (const BootCountWatch watch(state, nodes, 1ms); last_write_time(copy) <= last_write_time(counter);)
         std::this_thread::yield();
     advance_boot_counts(state, nodes);
