@@ -5,7 +5,7 @@
 **Showed:** the original took the copy's keys, or called its own authority retired.
 **Cause:** the records outside the folder went by the plant's id alone, so the original passed for a restored backup.
 **Fix:** a copy that is not declared can't renew while its original is in place. A record outside has the original's path, and `renew` asks for the operator's word: a file named `drill` in the copy, or the original renamed or deleted.
-A drill writes no record outside itself, and no copy beside its original passes on `apply`'s refusals, or keys, which it may have renewed under 0.3.0. A copy that reaches the original's own gateways is not asked, since its renewal is real, and those gateways keep it.
+A drill writes no record outside itself, and no copy beside its original passes on `apply`'s refusals, or keys, which it may have renewed under 0.3.0. A copy that reaches the original's own gateways is not asked, since its renewal is real, and [is recorded](copy-renews-unrecorded.md).
 
 A rehearsal and a plant that has moved and gone back leave the same files, so every guess was wrong for one of them.
 

@@ -4,6 +4,7 @@ import signal
 from collections.abc import Callable
 from pathlib import Path
 
+from known_issue import equal_to, expect_known_issue
 from live_plant import DEVICES, FLOWS, GATEWAYS, eventually
 from spread_plant import SpreadTest
 
@@ -149,6 +150,20 @@ class RetiredKeys(SpreadTest):
         self.punctual("renew")
         keys = self.machine("gateways/GW-1/renewed.keys")
         eventually(lambda: keys.exists() and keys.read_bytes() == renewed, patience_s=20)
+
+    def test_known_issue_gateways_that_are_all_restored_get_no_lists_that_were_never_in_force(self) -> None:
+        def provision_without_a_sensor() -> None:
+            for name, rows in (("devices.csv", DEVICES), ("flows.csv", FLOWS)):
+                (self.plant / name).write_text("\n".join(row for row in rows.splitlines() if "PT-2" not in row))
+            self.punctual("provision", self.plant, "--addresses", self.write_addresses(), "--state", self.state)
+
+        self.spread()
+        self.restore_gateways_after(provision_without_a_sensor)
+        self.punctual("renew")
+        eventually(self.readings)
+        heard = {line["flow"] for line in self.attempt("watch", "--for", "10") if line["event"] == "reading"}
+        expect_known_issue(heard, right=equal_to({"PT-1.PV", "PT-2.PV", "PT-3.PV"}),
+                           at_worst=equal_to({"PT-1.PV", "PT-3.PV"}))
 
     def test_gateways_that_are_all_restored_still_wait_after_a_drill(self) -> None:
         self.spread()
