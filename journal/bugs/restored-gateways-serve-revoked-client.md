@@ -8,4 +8,4 @@ Found by the tester of disks, a model.
 
 **Fix.** Whoever reads a gateway's lists first gives it the state folder's names and keys, if it lacks any. That costs a round trip. Until such a command, the client is still served. Refusing all clients until then would stop a restored plant whose operator is away. Letting controllers carry the names was not tried.
 
-**Test.** `test_retired_keys.py: test_gateways_that_are_all_restored_*`, and `test_known_issue_gateways_that_are_all_restored_*` for what is left.
+**Test.** `test_all_gateways_restored.py: test_gateways_that_are_all_restored_*`, and `test_known_issue_gateways_that_are_all_restored_*` for what is left.

@@ -69,7 +69,7 @@ class CopiedState(SpreadTest):
         own = self.device_file()
         self.punctual("renew", "plant-key", "--force", "--state", shutil.copytree(self.state, self.scratch / "copy"))
         self.stop_gateways(*GATEWAYS)
-        self.punctual("provision", self.plant, "--addresses", self.write_addresses(), "--state", self.state)
+        self.punctual("provision", self.plant, "--addresses=addresses.toml", "--state=state")
         self.assertNotEqual(self.device_file(), own)
 
     def test_a_drill_does_not_reach_the_real_plant_even_at_its_addresses(self) -> None:

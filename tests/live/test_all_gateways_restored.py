@@ -1,0 +1,105 @@
+"""Gateways that are all restored from backups serve nobody until they have what was revoked since."""
+import shutil
+from collections.abc import Callable
+
+from known_issue import equal_to, expect_known_issue
+from live_plant import DEVICES, FLOWS, GATEWAYS, eventually
+from spread_plant import SpreadTest
+
+
+class AllGatewaysRestored(SpreadTest):
+    def restore_gateways_after(self, change: Callable[[], object]) -> None:
+        self.stop_gateways(*GATEWAYS)
+        backups = shutil.copytree(self.machine("gateways"), self.scratch / "gateways")
+        for name in GATEWAYS:
+            self.start_gateway(name)
+        eventually(self.readings)
+        change()
+        self.stop_gateways(*GATEWAYS)
+        shutil.rmtree(self.machine("gateways"))
+        shutil.copytree(backups, self.machine("gateways"))
+        self.start_restored_gateways()
+
+    def start_restored_gateways(self) -> None:
+        for name in GATEWAYS:
+            self.start_gateway(name)
+        eventually(lambda: "has started from a backup" in self.punctual("watch", "--for", "1", status=3))
+
+    def test_gateways_that_are_all_restored_get_revocations_and_keys_back_from_the_state_folder(self) -> None:
+        self.spread()
+        client = self.punctual("credential", "dcs", "--command").strip()
+        self.restore_gateways_after(lambda: (self.punctual("credential", "dcs", "--revoke"),
+                                             self.punctual("renew", "hop-key")))
+        self.punctual("renew")
+        self.assertIn("has been revoked", self.punctual("send", "--access", client, "PV-1.OUT", "1", status=3))
+        keys = self.machine("gateways/GW-1/renewed.keys")
+        eventually(lambda: keys.exists() and keys.read_bytes() == (self.state / "renewed.keys").read_bytes())
+
+    def test_gateways_that_are_all_restored_serve_no_revoked_client_even_after_a_restart(self) -> None:
+        self.spread()
+        client = self.punctual("credential", "historian").strip()
+        self.restore_gateways_after(lambda: self.punctual("credential", "historian", "--revoke"))
+        self.assertFalse(self.readings("--access", client))
+        self.stop_gateways(*GATEWAYS)
+        self.start_restored_gateways()
+        self.assertFalse(self.readings("--access", client))
+        self.punctual("renew")
+        eventually(self.readings)
+        self.assertFalse(self.readings("--access", client))
+
+    def test_gateways_that_are_all_restored_hear_no_transmitter_that_was_replaced_since(self) -> None:
+        self.spread()
+        head, *rows = DEVICES.splitlines()
+        (self.plant / "devices.csv").write_text(
+            "\n".join([f"{head},hardware", *(f"{row},{int(row.startswith('PT-2'))}" for row in rows)]))
+        self.restore_gateways_after(lambda: self.assertTrue(self.attempt("apply", self.plant, "--watch", "6")))
+        self.punctual("renew")
+        eventually(self.readings)
+        heard = {line["flow"] for line in self.attempt("watch", "--for", "10") if line["event"] == "reading"}
+        self.assertEqual(heard, {"PT-1.PV", "PT-3.PV"})
+
+    def test_gateways_that_are_restored_with_the_state_folder_get_the_recorded_keys(self) -> None:
+        self.spread()
+        self.back_up()
+        self.restore_gateways_after(lambda: self.punctual("renew", "hop-key"))
+        renewed = (self.state / "renewed.keys").read_bytes()
+        self.restore()
+        self.punctual("renew")
+        keys = self.machine("gateways/GW-1/renewed.keys")
+        eventually(lambda: keys.exists() and keys.read_bytes() == renewed, patience_s=20)
+
+    def test_known_issue_gateways_that_are_all_restored_get_no_lists_that_were_never_in_force(self) -> None:
+        def provision_without_a_sensor() -> None:
+            for name, rows in (("devices.csv", DEVICES), ("flows.csv", FLOWS)):
+                (self.plant / name).write_text("\n".join(row for row in rows.splitlines() if "PT-2" not in row))
+            self.punctual("provision", self.plant, "--addresses=addresses.toml", "--state=state")
+
+        self.spread()
+        self.restore_gateways_after(provision_without_a_sensor)
+        self.punctual("renew")
+        eventually(self.readings)
+        heard = {line["flow"] for line in self.attempt("watch", "--for", "10") if line["event"] == "reading"}
+        expect_known_issue(heard, right=equal_to({"PT-1.PV", "PT-2.PV", "PT-3.PV"}),
+                           at_worst=equal_to({"PT-1.PV", "PT-3.PV"}))
+
+    def test_gateways_that_are_all_restored_still_wait_after_a_drill(self) -> None:
+        self.spread()
+        self.stop_gateways(*GATEWAYS)
+        backups = shutil.copytree(self.machine("gateways"), self.scratch / "gateways")
+        shutil.rmtree(self.machine("gateways"))
+        shutil.copytree(backups, self.machine("gateways"))
+        for name in GATEWAYS:
+            self.machine(f"gateways/{name}/drill").touch()
+            self.start_gateway(name)
+        eventually(self.readings)
+        self.stop_gateways(*GATEWAYS)
+        for name in GATEWAYS:
+            self.machine(f"gateways/{name}/drill").unlink()
+        self.start_restored_gateways()
+
+    def test_gateways_that_are_all_restored_serve_on_the_operators_word(self) -> None:
+        self.spread()
+        self.restore_gateways_after(lambda: None)
+        self.machine("gateways/GW-2/revoked.unsure").unlink()
+        eventually(self.readings)
+        eventually(lambda: not list(self.machine("gateways").glob("*/revoked.unsure")))
