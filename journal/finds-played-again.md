@@ -22,3 +22,16 @@ A model that had written none of the code traced those 15, and found no relapse.
 | `full-disk-then-silent-loss` | A gateway now reserves room, so a briefly full disk trims nothing. Without the wait for a trim, none of 2,314 readings was lost | In two parts, with a trim: `Retention.OneDisksTrimIsOnly*` and `ANewDiskIsWholeIfOnePeer*` |
 | `bad-disk-stops-gateway` | It waits for the boot counter's file to change, but frames no longer raise it. In two runs, the gateway outlived 110,000 and 84,000 commands on a failing disk. Both broke the script's limit of 0.35 s without a reading, and so did the control. The second had 29 such gaps to the control's 5, all in the first 65 s, while other plants shared its core. [Played again](bugs/bad-disk-stops-gateway.md) on 1f756eb5, there was no such gap | Only the counter: `ReservedCount.OutlivesAFailingDisk` and `WaitsForNoDisk*` |
 | `wrong-clock-wipes-disk-at-restart` | [libfaketime stops the gateway's timers](bugs/wrong-clock-wipes-disk-at-restart.md). With only the time of day shifted, none of 10,219 readings was lost | Yes: `OneWrongClock.WipesNothingBeforeItHasHeardThePeers` |
+
+## Again at 2055c801
+
+All 202 were played once more, on a busy host. 189 did not show their bug, 3 showed, and 10 could not be tried.
+
+- **Showed, as above:** `K11a-over-rate-unheard` (168 misses), `K11c-late-controller-window` (34) and `page-splits-dead-repeater-into-alarms`.
+- **No longer showed:** `known-k16-stale-good-after-broker-stall` and `refilled-disk-drops-newest-rows-first`. `dead-valve-jams-its-path` and `refused-sensor-gets-priority-0-shed` could be tried this time, and did not show.
+- **Not tried, as above:** the other eight. Adapted copies of `refill-takes-over-ten-seconds` (9.1 and 9.4 s) and `bad-disk-stops-gateway` (no gap over 0.2 s) showed no bug on 1f756eb5.
+
+| Newly not tried | Why |
+|---|---|
+| `revoked-says-so-but-no-gateway-knows` | Its plant carries no readings, in three runs of three. It starts every gateway from a copy, and those now [serve nobody until `renew`](bugs/restored-gateways-serve-a-revoked-client.md). That cause comes from reading. `test_a_folder_that_run_has_left_behind_confirms_no_revocation` plays the bug |
+| `two-replaced-gateways-lose-silently` | Twice, its set-up waited in vain for GW-2 to hear a device itself, which was not traced. In a third run, the attempt that ended in time lost 138 readings with two disks, and history warned of it |
