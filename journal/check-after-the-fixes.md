@@ -1,17 +1,18 @@
 # The check from outside, after the fixes to 0.3.0
 
 A checker who is a model, and wrote none of the code, read the records of new seeds at 237a8ac8. No seed was run twice, and no rule was changed.
-In the runs below nothing acknowledged was lost, no controller or valve was handed anything late, twice, altered or out of order, and no window was overdrawn.
+In twenty runs, none of 1.5 million acknowledged messages was lost, none of 3.5 million hand-overs was late, repeated, altered or out of order, and no window was overdrawn.
+Eleven runs broke a rule: seven through one known issue, and four through faults of the checker.
 
 ## Every run
 
-Seven plants ran at a time, each on three to five cores of its own. A sleeping process woke 22 ms late at the most. * is two radios a gateway.
+Up to seven plants ran at a time, each on three to five cores. Tests and small plants ran beside the first seven (the second check's odd seeds, 9605 and 9608), and nothing beside the rest.
+A sleeping process woke 22 ms late at the most. * is two radios a gateway.
 
 | check | seeds | result | whose fault |
 |---|---|---|---|
-| `tools/check_promises.py` | 9608, 9609 | kept | |
-| | 9605, 9606*, 9607*, 9610* | `stalled` | the product's, and known |
-| | 9601 to 9604 | not yet ended | |
+| `tools/check_promises.py` | 9601, 9608, 9609 | kept | |
+| | 9602*, 9603*, 9604, 9605, 9606*, 9607*, 9610* | `stalled` | the product's, and known |
 | the second check | 9501, 9502*, 9506*, 9508, 9509, 9510* | held | |
 | | 9503* | `L5_one_in_charge` | the checker's |
 | | 9504 | `silent` | the checker's |
@@ -21,6 +22,7 @@ Seven plants ran at a time, each on three to five cores of its own. A sleeping p
 ## What each break was
 
 - **`stalled`.** Each time, one gateway was away just after all had lost power, and no reading had yet come since then. [Known issues](../README.md#flows-that-the-mesh-fails) has it: "nothing is carried until the mesh has formed again".
+  It says 8 to 9 s. Here the first reading came 5.0 to 11.3 s after the power, and after 9 s in six runs of ten, mostly with another fault meanwhile.
 - **`silent`.** A sensor at 1 Hz missed its first, third and fourth readings after a gateway's death. The second came 0.9993 s after the first, so the judge put both in one second, and saw three bad seconds.
   The manual's rule needs three misses running. The flow was marked 0.43 s after its second miss, and 2.43 s after its first.
 - **`L5_one_in_charge`.** Nobody had the valves for 0.58 and 0.54 s after a controller's `finish`, where the manual allows 1 s. The judge dates a controller's end by its last line, which came 0.5 and 0.8 s after `finish` began.
@@ -31,11 +33,14 @@ Seven plants ran at a time, each on three to five cores of its own. A sleeping p
 
 - **Heavy loss can be marked after more than 2 s.** In 9502, a gateway was cut off from its peers while five devices restarted. Six flows at 20 Hz lost 32 to 65% over the next 2 s, and were marked 2.2 to 6.3 s after their first miss.
   The slowest lost 11 readings running and then about 13%, though the manual says that five misses close together fail the test. In 9507, three flows that lost 27 to 33% took 2.4 to 3.3 s.
-  The host was on time in 9502. The cause is not settled, nor whether "19 times in 20" holds under such faults. Known issues has late marks only for loss that no hop sees.
-- **Valves stay marked on idle cores too.** 85 s after some 37 faults, only 31 of the second check's 70 valves were promised. The other 39 read `budget_spent`, and had missed nothing for 40 s.
-  Of them, 36 had 10 to 20 promised misses in their last 2,000 commands, of 20 allowed. Three had 0 to 6, and were not traced to the end. Known issues blames busy hosts for this.
+  The host was on time in 9502. The likely cause is by design, though the manual omits it: `MissTest` never fails on one run of misses, and `Flow` restarts it while gateways fail over.
+  Whether "19 times in 20" holds under such faults is not settled. Known issues has no line for this.
+- **Valves stay marked on idle cores too.** 85 s after some 37 faults, only 31 of the second check's 70 valves were promised, and 13 of 35 in the runs with nothing beside them.
+  The other 39 read `budget_spent`, and had missed nothing for 40 s.
+  Of them, 36 had 10 to 20 promised misses in their last 2,000 commands, of 20 allowed. Three had 0 to 6; the one that was traced had really missed 15, just before that window.
+  So the misses are mostly real, and idle cores, which Known issues advises, are no cure.
 - Some sensors read `budget_spent` with under 13 promised misses in their window. Of three that were traced, one had assumed misses, and two had missed while a controller was paused, or at the other controller.
-- In 9505 and 9510, 6 and 11 MQTT readings said `good` when about 4 s old. In 9505 the broker had been paused, which is a known issue.
+- In 9505 and 9510, 6 and 11 MQTT readings said `good` when about 4 s old. The broker had been paused, which is a known issue.
 
 ## What no rule tried
 
