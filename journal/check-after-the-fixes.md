@@ -19,6 +19,9 @@ A sleeping process woke 22 ms late at the most. * is two radios a gateway.
 | | 9505 | `L5_one_in_charge`, `S14_wrong_grant` | the checker's |
 | | 9507* | `G12_working` | the checker's |
 
+Then `marrowind-1000` ran `crash-in-alarm` live, alone on the machine: a gateway loses its power and its disk in the alarm. The report and the audit found every promise kept.
+The promised share was 0.957, 0.966 for valves, and 13 of 16 loops held. Five sensors delivered almost nothing (0.4%), and four flows were still refused at the end. That was not traced.
+
 ## What each break was
 
 - **`stalled`.** Each time, one gateway was away just after all had lost power, and no reading had yet come since then. [Known issues](../README.md#flows-that-the-mesh-fails) has it: "nothing is carried until the mesh has formed again".
@@ -47,7 +50,7 @@ A sleeping process woke 22 ms late at the most. * is two radios a gateway.
 [outside-check-rules.md](outside-check-rules.md) gives each promise's rule. These have none in either check:
 
 - **Syncs.** A kill drops no unsynced write. Nor were two disks lost together, or clocks stepped.
-- **The brief's size:** 2,400 sensors, 180 valves and six gateways, or 300 nodes that favour one parent. Both checks use the pilot.
+- **The brief's size:** 2,400 sensors, 180 valves and six gateways, or 300 nodes that favour one parent. Both checks use the pilot, and the largest run had 994 flows and one fault.
 - That a quarter's loss is marked within 2 s, 19 times in 20; the lengths of trials; the stated bound's accuracy; a cause, other than an outage's.
 - Forwarding only where the bound fits, priorities in an overload, and the figures in the README.
 - Retention, upgrades, renewing keys, adding gateways, changing channels, attacks on the air, typed values, Python, `plan` and the page.
