@@ -37,7 +37,7 @@ The promised share was 0.957, 0.966 for valves, and 13 of 16 loops held. Five se
 - **Heavy loss can be marked after more than 2 s.** In 9502, a gateway was cut off from its peers while five devices restarted. Six flows at 20 Hz lost 32 to 65% over the next 2 s, and were marked 2.2 to 6.3 s after their first miss.
   The slowest lost 11 readings running and then about 13%, though the manual says that five misses close together fail the test. In 9507, three flows that lost 27 to 33% took 2.4 to 3.3 s.
   The host was on time in 9502. The likely cause is by design, though the manual omits it: `MissTest` never fails on one run of misses, and `Flow` restarts it while gateways fail over.
-  Whether "19 times in 20" holds under such faults is not settled. Known issues has no line for this.
+  Whether "19 times in 20" holds under such faults is not settled. It is now [a known issue](bugs/run-of-misses-is-marked-late.md).
 - **Valves stay marked on idle cores too.** 85 s after some 37 faults, only 31 of the second check's 70 valves were promised, and 13 of 35 in the runs with nothing beside them.
   The other 39 read `budget_spent`, and had missed nothing for 40 s.
   Of them, 36 had 10 to 20 promised misses in their last 2,000 commands, of 20 allowed. Three had 0 to 6; the one that was traced had really missed 15, just before that window.

@@ -7,6 +7,7 @@
 #include "punctual/controller/promise/miss_test.hpp"
 #include "punctual/controller/promise/miss_window.hpp"
 #include "punctual/core/random.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::control {
 namespace {
@@ -39,6 +40,20 @@ double messages_to_fail(double q, double loss, int messages) {
 TEST(MissTest, KeepsItsRateOfFalseAlarmsAtTheWorstLossThatQAllows) {
     for (const double q : {0.5, 0.9, 0.95, 0.99, 0.999})
         EXPECT_GE(messages_to_fail(q, 1 - q, 5'000'000), MissTest::messages_per_false_alarm) << q;
+}
+
+TEST(MissTest, KnownIssueOneLongRunAndThenALightLossTakesOverTwoSeconds) {
+    MissTest test(0.95);
+    const auto lose_one_in = [&](int every, int messages) {
+        for (int nth = 1; nth <= messages; ++nth) nth % every == 0 ? test.missed(Instant{}, 1) : test.on_time();
+    };
+    // Of the 40 readings of 2 s, 14 miss.
+    test.missed(Instant{}, 11);
+    lose_one_in(8, 29);
+    const bool failed_in_time = test.failed();
+    lose_one_in(4, 40);
+    ASSERT_TRUE(test.failed());
+    expect_known_issue(failed_in_time, {.right = testing::IsTrue(), .at_worst = testing::IsFalse()});
 }
 
 TEST(MissTest, FindsTheLossOfAQuarterSoon) {
