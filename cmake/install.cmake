@@ -11,12 +11,7 @@ install(DIRECTORY tools/plantgen DESTINATION ${CMAKE_INSTALL_DATADIR}/punctual/t
 # The page for developers is of no use without the source.
 install(DIRECTORY docs DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/punctual PATTERN developing.md EXCLUDE)
 install(FILES packaging/punctual-gateway@.service DESTINATION lib/systemd/system)
-# The manual cites the README's known issues. The rest of it is about a checkout.
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS README.md)
-file(READ README.md readme)
-string(REGEX MATCH "# Known issues.*" known_issues "${readme}")
-file(WRITE ${PROJECT_BINARY_DIR}/installed/README.md "${known_issues}")
-install(FILES CHANGELOG.md ${PROJECT_BINARY_DIR}/installed/README.md DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/punctual)
+install(FILES CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/punctual)
 
 # Installs a part with its headers as Punctual::NAME, and then the parts that it links.
 function(punctual_install_part target)

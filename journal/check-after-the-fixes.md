@@ -24,7 +24,7 @@ The promised share was 0.957, 0.966 for valves, and 13 of 16 loops held. Five se
 
 ## What each break was
 
-- **`stalled`.** Each time, one gateway was away just after all had lost power, and no reading had yet come since then. [Known issues](../README.md#flows-that-the-mesh-fails) has it: "nothing is carried until the mesh has formed again".
+- **`stalled`.** Each time, one gateway was away just after all had lost power, and no reading had yet come since then. [Known issues](../docs/known-issues.md#flows-that-the-mesh-fails) has it: "nothing is carried until the mesh has formed again".
   It says 8 to 9 s. Here the first reading came 5.0 to 11.3 s after the power, and after 9 s in six runs of ten, mostly with another fault meanwhile.
 - **`silent`.** A sensor at 1 Hz missed its first, third and fourth readings after a gateway's death. The second came 0.9993 s after the first, so the judge put both in one second, and saw three bad seconds.
   The manual's rule needs three misses running. The flow was marked 0.43 s after its second miss, and 2.43 s after its first.

@@ -89,7 +89,7 @@ A run in which a main rule was never put to the test fails as `untried`, and one
 On the unplanned mesh, seeds 9301 to 9310 ran once each on the pilot, half with two radios a gateway, on four cores, at commits from 11ce0cc to 1fd6aa4. Eight kept every promise.
 One broke `history_status`, which is mended, and one raised a false alarm of `history_wrong`, which is too ([journal](check-after-last-fixes.md)).
 
-A slow flow that misses a few readings after the faults can still fail `not_returned`, since [a return can be slow](../README.md#late-or-wrong-states).
+A slow flow that misses a few readings after the faults can still fail `not_returned`, since [a return can be slow](../docs/known-issues.md#late-or-wrong-states).
 
 ## What it does not check
 

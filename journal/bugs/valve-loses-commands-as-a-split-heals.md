@@ -8,5 +8,5 @@
 - **Wrong guesses.** A step of the network time: the sides were within 10 µs. The valve's search for a majority: it made no call.
 - **Fix.** A gateway is given up only once the others that fell silent with it have been heard or given up too. A gateway that is sent a layout without a cell that it knows to be running puts that cell back, and tells its peers.
 - **Cost.** If a second gateway falls silent within 100 ms of the first, the standby plan starts up to 100 ms later.
-- **Not covered.** Devices that [both sides plan for](../../README.md#controllers-gateways-and-changes) still have to change to the plan that wins.
+- **Not covered.** Devices that [both sides plan for](../../docs/known-issues.md#controllers-gateways-and-changes) still have to change to the plan that wins.
 - **Tests.** `Splits.AValveThatKeepsItsController*` and `Splits.NorAsALongOneHeals`. Both pass on seeds 1 to 12.
