@@ -1,4 +1,6 @@
-# An air that plays events never hears a new device (open)
+# An air that plays events never hears a new device
+
+**Fixed** [later](air-with-events-hears-no-new-device.md), with the test `test_an_air_that_plays_events_hears_a_new_device`. The rest of this page is from before that.
 
 Found by the check from outside, and shown again by a model. The device says "the air's plant has no such node".
 

@@ -1,4 +1,6 @@
-# Lesser sensors' appointments shut out a valve's long commands (partly fixed)
+# Lesser sensors' appointments shut out a valve's long commands
+
+**Closed.** This was a fault of the mesh that [has been deleted](../deleting-the-old-mesh.md). The rest of this page is from before that.
 
 Found by the mesh tester, a model, on live processes. A line of six sound hops has a valve of priority 0 with commands of 64 bytes (every 2 s, D = 1 s), and three sensors of priority 2 at 20 readings a second.
 In 3 of 8 plants the valve got 0, 1 and 3 of 28 commands, while every reading arrived and nothing was shed. It was marked in time, but as `no_route`, and for as long as the sensors sent. Commands of 5 bytes all arrived. f5a17a5 has it too.

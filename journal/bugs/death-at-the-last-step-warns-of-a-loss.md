@@ -1,4 +1,6 @@
-# A gateway that dies as another goes off the lists leaves a loss on record (open)
+# A gateway that dies as another goes off the lists leaves a loss on record
+
+**Fixed** by releasing a leaver's disk before it goes off the lists, with the test `Handover.LeavesNoLossIfThatDiskDiesBeforeItHasTheLists`. The rest of this page is from before that.
 
 **Found by** `StagesAndFaults`, once it also played the moment after the last step, a third gateway that joins two, and a fault at each gateway.
 With `PUNCTUAL_EVERY_GATEWAY=1` that is 348 cases. The other 345 pass.

@@ -1,4 +1,6 @@
-# A cut-off cell is sometimes not back in 5 s (better, and still open)
+# A cut-off cell is sometimes not back in 5 s
+
+**Closed.** This was a fault of the mesh that [has been deleted](../deleting-the-old-mesh.md). The rest of this page is from before that.
 
 Found by a model that ran `failover.herd` on other seeds. About one seed in 18 lost most of the cell, and so a quarter of all batches of five failed.
 The cell's way out is a chain of two or three links of 0 to 3 dB. Another model traced some sixty deaths, try by try.

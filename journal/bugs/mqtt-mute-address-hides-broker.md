@@ -1,6 +1,6 @@
 # A broker's first address that accepts and says nothing hides its second
 
-**Open.**
+**Fixed** [later](mqtt-waits-on-a-mute-address.md), with the test `test_a_first_address_that_accepts_and_says_nothing_does_not_hide_the_second`. The rest of this page is from before that.
 
 **How it shows.** A name has two addresses. The first accepts connections and never answers, as a frozen broker does, and a broker runs at the second.
 The bridge published nothing in 30 s. It found the broker as soon as the first address refused connections.

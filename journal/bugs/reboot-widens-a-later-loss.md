@@ -1,4 +1,6 @@
-# A reboot beside a dead gateway widens a later possible loss (open)
+# A reboot beside a dead gateway widens a later possible loss
+
+**Fixed** by [store ids](../store-ids.md). The test is `RebootBesideADeadGateway.LeavesNoLossAfterALaterCrash`. The rest of this page is from before that.
 
 **Found by** the tester of the history fixes, a model. [Asking every peer after a reboot](absent-witness-confirms-a-rollback.md) caused it.
 

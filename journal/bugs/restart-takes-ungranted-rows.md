@@ -1,4 +1,6 @@
-# A restart takes rows that `apply` did not grant (open)
+# A restart takes rows that `apply` did not grant
+
+**Fixed** since the state folder notes what was not granted, with the test `test_a_row_that_was_not_granted_stays_out_whether_or_not_the_plant_runs`. The rest of this page is from before that.
 
 Known from the manual, and shown by a model.
 

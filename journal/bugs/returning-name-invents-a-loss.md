@@ -1,4 +1,6 @@
-# Renaming a gateway back to a former name put a false loss on record (partly open)
+# Renaming a gateway back to a former name put a false loss on record
+
+**Fixed** by [store ids](../store-ids.md). The test of the last case is `Renamings.BackToAFormerNameAreNoLossIfNoGatewayKnewIt`. The rest of this page is from before that.
 
 **Found by** the operator's tester, a model.
 
@@ -11,4 +13,4 @@ Forgetting the lives at the departure was simpler, but a backup of a peer would 
 
 **That was incomplete,** as the operator's tester, a model, showed (3 of 3). A gateway that joined after the name left knows none of its lives, but holds their batches, and that alone put the newcomer in doubt.
 If its own departure is settled, it now waits for every peer, and doubts only if none has explained those lives. Ignoring the batches would hide the loss of a disk that had come back. `Renamings.BackToAFormerName*` shows it.
-**Still open:** if every peer joined after the name left, as in a plant of two, nobody can explain them. Passing the lives on takes a change of the wire. `Renamings.KnownIssue*` is expected to fail.
+**Left then:** if every peer joined after the name left, as in a plant of two, nobody can explain them. Passing the lives on takes a change of the wire. `Renamings.KnownIssue*` is expected to fail.

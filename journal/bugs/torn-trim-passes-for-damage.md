@@ -1,5 +1,7 @@
 # A power cut in a trim passed for damage
 
+**Fixed.** So is [the case that was left at first](trim-of-unlisted-segment-passes-for-damage.md).
+
 **How it showed.** At c8fbbaf, seed 4012 of `RandomLosses.OfOneStoreAtATime*` warned of lost rows, with none lost. One commit later that seed passed by chance.
 Two power cuts of two gateways are enough, with no lost disk, which breaks the promise that a power cut is no loss.
 
@@ -16,9 +18,9 @@ Only simulated disks tear a write so: SQLite makes it one transaction.
 | Leave the note of an empty segment, and remove it with the next write (828d6e4) | either version of the note covers the hole, and one that is left over is trimmed again. The format is the same. But every trim costs one more write of a note, which redrew the swarm's seeds and showed [another fault](swarm-seed-leaves-flow-shed.md) |
 | **The same, only if no later segment is listed** | a start reads only what follows the last listed segment, so no other hole matters. Other trims write what they always did |
 
-**Open, on simulated disks.** A segment that is trimmed as soon as it closes has no note yet, as on a disk that is short of room and has no other segment.
+**Left at first, on simulated disks.** A segment that is trimmed as soon as it closes has no note yet, as on a disk that is short of room and has no other segment.
 A cut that keeps that trim and loses both notes still passes for damage. The result is a needless repair, or a needless warning if another store is lost with it.
 Holding the trim until the note was synced passed the test, but was dropped. Repair brings ever older pages back to back, so the oldest segment could always be the unlisted one,
 and the log would outgrow its limit. Nor can a full disk save the note first.
 
-**Tests.** `TornTrim.*` tries all four outcomes of the notes, of which one failed. Seed 4012 passes at c8fbbaf with the fix of 828d6e4. `PowerCut.KnownIssue*` shows what is left.
+**Tests.** `TornTrim.*` tries all four outcomes of the notes, of which one failed. Seed 4012 passes at c8fbbaf with the fix of 828d6e4. `PowerCut.InTheTrimOfASegmentThatHasJustBeenFilledIsNotTakenForDamage` has the other case.

@@ -1,4 +1,6 @@
-# A renaming that was undone put a loss of all history on record (partly open)
+# A renaming that was undone put a loss of all history on record
+
+**Fixed** by [store ids](../store-ids.md). The tests are `Departures.OfTwoGatewaysThatNeverRanAreNoLoss` and `Relisted.InItsFirstLifeIsNoLossIfItNeverLeft`. The rest of this page is from before that.
 
 **Found by** the operator's tester, a model.
 
@@ -6,7 +8,7 @@
 **Cause:** each `provision` adds a departure, and two that are open at once are a possible loss.
 **Fix:** a gateway settles its own departure once it is whole, if its disk had rows before it learnt of it. Being listed again is not enough, since a new machine may bear the name. So an empty disk notes the departures that came before it.
 **Cost:** a note.
-**Still open:** two gateways that are renamed before the plant has ever run. The folders and disks are then just as if those two had run alone on other machines and been taken away, which is a real loss. Only the operator can tell. Provisioning into a new state folder avoids it.
+**Left then:** two gateways that are renamed before the plant has ever run. The folders and disks are then just as if those two had run alone on other machines and been taken away, which is a real loss. Only the operator can tell. Provisioning into a new state folder avoids it.
 **Tests:** `UndoneDeparture.*`. `Departures.KnownIssueOfTwoGatewaysThatNeverRanAreALoss` is expected to fail.
 
 **Also left,** as a tester of this fix, a model, showed: a gateway takes any departure of its own for one from before its disk, all through a life that began with that disk empty. `Relisted.KnownIssue*` shows it.
