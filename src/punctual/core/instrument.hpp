@@ -46,6 +46,9 @@ struct FormatRevision {
     std::uint8_t payload_bytes = 0;
     std::vector<Variable> variables;
 
+    /// A revision of no size holds no payloads. It says that the one before it may be spelt with these units too.
+    [[nodiscard]] bool is_respelling() const { return payload_bytes == 0; }
+
     bool operator==(const FormatRevision&) const = default;
     static auto fields(auto& self) { return std::tie(self.flow, self.since, self.payload_bytes, self.variables); }
 };
@@ -72,6 +75,11 @@ std::span<const FormatRevision> revisions_of(const Instruments& instruments, Flo
 /// The label under which an application's payload is sent. If it was `packed` for an earlier row of the same flow, it
 /// keeps that meaning. Bare bytes get the `present` label, and so do those of another flow.
 Label label_to_send(const Label& packed, const Label& present, const Instruments& instruments, FlowId flow);
+
+/// The most from a controller's death until a standby has its valves.
+inline constexpr Duration longest_takeover = 1s;
+/// The commands on either side of an unplanned takeover may be this far apart.
+inline Duration takeover_gap(const FlowSpec& flow) { return 2 * flow.period + flow.deadline + longest_takeover; }
 
 /// How long a valve waits for a command, unless its row says. Two commands in a row may be lost.
 inline Duration default_watchdog(const FlowSpec& flow) { return 3 * flow.period + flow.deadline; }
