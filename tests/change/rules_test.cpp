@@ -35,15 +35,6 @@ TEST(Rules, ARowAsksAgainWhileItKeepsAnyTermThatWasRefused) {
     EXPECT_FALSE(asks_again({.period = 150ms, .deadline = 400ms, .q = 0.9}, refused, in_force));
 }
 
-TEST(Rules, GatewaysOfAnEarlierReleaseGetNoFoldersThatTheyCannotRead) {
-    GatewayLists lists;
-    EXPECT_NO_THROW(lists.require_this_release());
-    lists.add("GW-1", {});
-    EXPECT_THROW(lists.require_this_release(), BadInput);
-    lists.add("GW-2", {.first_channels = {11}});
-    EXPECT_NO_THROW(lists.require_this_release());
-}
-
 TEST(Rules, NewChannelsMustHaveOneOfEveryListThatADeviceMayHave) {
     const auto mistakes_in = [](const ChannelList& list) {
         Mistakes mistakes;

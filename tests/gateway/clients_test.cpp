@@ -58,7 +58,7 @@ TEST(Rights, AReaderReadsAndChangesNothing) {
     Directory changed = cluster.directory;
     changed.version = 2;
     cluster.send(0, command(cluster, 1, 60ms));
-    cluster.send(0, wire::DirectoryUpdate{changed});
+    cluster.propose(0, changed);
     cluster.send(0, wire::Checkpoints{{{sensor, 9, {1}}}});
     cluster.send(0, wire::Claims{"viewer", {{valve}}});
     cluster.send(0, wire::Notes{1, {{valve, wire::RowKind::command}}});
@@ -266,7 +266,7 @@ TEST(Directory, AChangeReachesAGatewayThatWasOffAndSurvivesABlackout) {
     changed.version = 2;
     changed.flows[0].spec.deadline = 200ms;
     cluster.power_off(2);
-    cluster.send(0, wire::DirectoryUpdate{changed});
+    cluster.propose(0, changed);
     cluster.run_for(10ms);
     changed.past.deadlines = {{sensor, 120ms, 1}};
     EXPECT_EQ(last_from<wire::DirectoryUpdate>(cluster, 1).value().directory, changed);
@@ -288,7 +288,7 @@ TEST(Directory, ClientsGetAChangeOnceAMajorityHasSavedItThoughTheirOwnGatewayHas
         return last_from<wire::DirectoryUpdate>(cluster, gateway).value().directory.version;
     };
     for (const std::size_t gateway : {0, 1}) cluster[gateway].disk_full = true;
-    cluster.send(0, wire::DirectoryUpdate{changed});
+    cluster.propose(0, changed);
     cluster.run_for(3s);
     for (const std::size_t gateway : {0, 1, 2}) EXPECT_EQ(given(gateway), 1);
     cluster[1].disk_full = false;
@@ -302,12 +302,12 @@ TEST(Directory, GatewaysWithoutAMajorityTakeNoChangeFromAController) {
     Directory changed = cluster.directory;
     changed.version = 2;
     changed.flows[0].spec.q = 0.99;
-    cluster.send(0, wire::DirectoryUpdate{changed});
+    cluster.propose(0, changed);
     cluster.run_for(3s);
     cluster.partition({});
     cluster.run_for(1s);
     EXPECT_EQ(cluster[0].mesh_directory.version, 1);
-    cluster.send(0, wire::DirectoryUpdate{changed});
+    cluster.propose(0, changed);
     cluster.run_for(10ms);
     EXPECT_EQ(cluster[3].mesh_directory.version, 2);
 }
@@ -319,7 +319,7 @@ TEST(Directory, EachGatewayFetchesAChangeOnce) {
     for (std::uint16_t added = 0; added < 2000; ++added)
         changed.devices.push_back({"a long name of a sensor " + std::to_string(added), Address(2000 + added)});
     // Half of them have it at once, as from `apply`.
-    for (std::size_t gateway = 0; gateway < 6; ++gateway) cluster.send(gateway, wire::DirectoryUpdate{changed});
+    for (std::size_t gateway = 0; gateway < 6; ++gateway) cluster.propose(gateway, changed);
     cluster.client_stopped = true;
     cluster.run_for(100ms);
     std::uint64_t sent = 0;
@@ -337,7 +337,7 @@ TEST(Directory, TwoChangesWithOneVersionEndTheSameEverywhere) {
         Directory changed = cluster.directory;
         changed.version = 2;
         changed.flows[0].spec.q = gateway == 0 ? 0.9 : 0.99;
-        cluster.send(gateway, wire::DirectoryUpdate{changed});
+        cluster.propose(gateway, changed);
     }
     cluster.run_for(10ms);
     EXPECT_EQ(cluster[0].mesh_directory.version, 2);
@@ -349,7 +349,7 @@ TEST(Directory, OneThatMakesNoSenseIsIgnored) {
     Directory changed = cluster.directory;
     changed.version = 2;
     changed.flows[0].spec.q = 95;
-    cluster.send(0, wire::DirectoryUpdate{changed});
+    cluster.propose(0, changed);
     cluster.run_for(10ms);
     EXPECT_EQ(cluster[0].mesh_directory.version, 1);
 }

@@ -247,6 +247,10 @@ void Cluster::send(std::size_t gateway, const wire::ToGateway& message) {
     send_bytes(client(), gateway, encode_message<wire::ToGateway>(bytes, message));
 }
 
+void Cluster::propose(std::size_t gateway, const Directory& lists) {
+    send(gateway, wire::DirectoryUpdate{lists, nodes_[gateway]->mesh_directory.version});
+}
+
 void Cluster::beat() {
     for (const auto& [gateway, clock] : clocks_) {
         if (!client_stopped) send(gateway, clock.beat(now_));

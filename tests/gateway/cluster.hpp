@@ -123,6 +123,8 @@ public:
     /// The client forgets all that it knows of the stores, but for what its folder keeps.
     void restart_client();
     void send(std::size_t gateway, const wire::ToGateway& message);
+    /// Sends a change that the client has made from the lists that this gateway has in force.
+    void propose(std::size_t gateway, const Directory& lists);
     /// Bytes for a gateway, as if the client or another gateway had sent them.
     void send_bytes(std::size_t from, std::size_t to, ByteView bytes);
     /// Runs until the gateway answers.

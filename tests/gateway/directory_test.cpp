@@ -20,7 +20,7 @@ Directory with_valve(Directory directory, const std::string& name, std::uint64_t
 class Lists : public ::testing::Test {
 protected:
     void propose(const Directory& directory) {
-        cluster.send(0, wire::DirectoryUpdate{directory});
+        cluster.propose(0, directory);
         cluster.run_for(1s);
     }
     void restart_with(const Directory& given) {
@@ -94,9 +94,9 @@ protected:
     }
 
     /// Only gateway 0 saves the first, and it is off while the second is proposed.
-    void propose_across_a_power_cut(Directory first, const Directory& second, std::uint64_t made_from = 0) {
+    void propose_across_a_power_cut(Directory first, const Directory& second) {
         for (std::size_t i = 1; i < cluster.client(); ++i) cluster[i].sync_time = 1s;
-        cluster.send(0, wire::DirectoryUpdate{first, made_from});
+        cluster.propose(0, first);
         cluster.run_for(50ms);
         first.version = cluster.directory.version + 1;
         EXPECT_EQ(cluster[0].mesh_directory, first);
@@ -107,7 +107,7 @@ protected:
         }
         for (std::size_t i = 1; i < cluster.client(); ++i) cluster.start(i);
         cluster.run_for(3s);
-        cluster.send(1, wire::DirectoryUpdate{second});
+        cluster.propose(1, second);
         cluster.run_for(3s);
         cluster.start(0);
         cluster.run_for(5s);
@@ -119,8 +119,8 @@ protected:
 };
 
 TEST_P(RivalLists, OneWinsEverywhereIfBothComeAtOnce) {
-    cluster.send(0, wire::DirectoryUpdate{one});
-    cluster.send(1, wire::DirectoryUpdate{other});
+    cluster.propose(0, one);
+    cluster.propose(1, other);
     cluster.run_for(5s);
     expect_everywhere(cluster[0].mesh_directory == one ? one : other);
 }
@@ -136,37 +136,14 @@ using RivalsAmongThree = RivalLists;
 TEST_P(RivalsAmongThree, AnUnconfirmedProposalThatSkipsAVersionUndoesNoChange) {
     Directory skipping = cluster.directory;
     skipping.version = 3;
-    propose_across_a_power_cut(skipping, other, cluster.directory.version);
-    expect_everywhere(other);
-}
-
-// A controller of 0.3.0 does not say from which version it made its proposal.
-TEST_P(RivalsAmongThree, AReleasedControllersProposalThatSkipsAVersionUndoesNoChange) {
-    Directory skipping = cluster.directory;
-    skipping.version = 3;
-    skipping.flows.front().spec.period *= 2;
     propose_across_a_power_cut(skipping, other);
     expect_everywhere(other);
 }
 
-TEST_F(Lists, AReleasedControllerIsToldTheVersionThatItWaitsFor) {
-    const Directory skipping = with_valve(first, "PV-202", 1000);
-    for (int repeat = 0; repeat < 2; ++repeat) {
-        cluster.send(0, wire::DirectoryUpdate{skipping});
-        cluster.run_for(1s);
-        EXPECT_EQ(in_force(), with_valve(first, "PV-202", 2));
-    }
-    EXPECT_TRUE(std::ranges::any_of(cluster.received, [&](const auto& received) {
-        const auto& [from, message] = received;
-        const auto* told = std::get_if<wire::DirectoryUpdate>(&message);
-        return told != nullptr && told->directory == skipping;
-    }));
-}
-
 TEST_P(RivalsAmongThree, StayTiedButStoreReadingsUntilTheThirdGatewayIsBack) {
     cluster.power_off(2);
-    cluster.send(0, wire::DirectoryUpdate{one});
-    cluster.send(1, wire::DirectoryUpdate{other});
+    cluster.propose(0, one);
+    cluster.propose(1, other);
     cluster.run_with_readings(3s, 100ms);
     cluster.run_for(1s);
     EXPECT_EQ(cluster.handovers.size(), cluster.heard.size());

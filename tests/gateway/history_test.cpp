@@ -166,7 +166,7 @@ TEST(History, ThatIsAskedAgainAfterAPassingReadErrorIsWhole) {
     EXPECT_EQ(reply.rows.size(), cluster.heard.size());
 }
 
-// A client of 0.3.0 labels nothing, and sends its last rows again after the gateways' upgrade or a change of units.
+// Earlier gateways labelled the bare rows of older clients, so stores can have both forms of one row.
 TEST(History, HasACommandOnceThoughAGatewayLabelledACopy) {
     const wire::HistoryRow bare{valve, wire::RowKind::command, 7, UtcTime{1h}, 2ms, {1, 2, 3, 4}, 1, "night shift"};
     wire::HistoryRow labelled = bare;
@@ -221,7 +221,7 @@ TEST(History, HasTheLastCommandsOfAClientThatFallsSilent) {
     cluster.run_for(2s);
     cluster.client_stopped = false;
     wire::HistoryRequest request{1, valve, wire::RowKind::command, {}, cluster.utc(), 0, 10};
-    EXPECT_TRUE(cluster.ask(1, request).rows.empty()) << "a client of 0.3.0 would show it beside the issuer's row";
+    EXPECT_TRUE(cluster.ask(1, request).rows.empty());
     request.with_carried = true;
     const std::vector<wire::HistoryRow> rows = cluster.ask(1, request).rows;
     ASSERT_EQ(rows.size(), 1);

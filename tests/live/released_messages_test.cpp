@@ -1,5 +1,5 @@
-// Holds each message to the rule of wire/tagged.hpp, that a release may only append. It sees types and not names, so
-// it misses two neighbours of one type that change places.
+// Holds each message to the rule of wire/tagged.hpp, that a release may only append unless it raises `wire_version`.
+// The check sees types and not names, so it misses two neighbours of one type that change places.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
@@ -52,7 +52,7 @@ TEST(ReleasedMessages, TheCheckTellsAppendingFromOtherChanges) {
 }
 
 // For a new release, run this with PUNCTUAL_RELEASING=1, which writes the file anew.
-TEST(ReleasedMessages, HaveOnlyGrown) {
+TEST(ReleasedMessages, HaveOnlyGrownUnlessTheWireHasANewVersion) {
     const std::map<std::string, std::string> present{
         {"ToGateway", shape_of<wire::ToGateway>()},
         {"ToController", shape_of<wire::ToController>()},
@@ -68,9 +68,14 @@ TEST(ReleasedMessages, HaveOnlyGrown) {
     constexpr const char* path = PUNCTUAL_SOURCE_DIR "/tests/live/released_messages.txt";
     if (std::getenv("PUNCTUAL_RELEASING") != nullptr) {
         std::ofstream file(path);
+        file << int{wire_version} << '\n';
         for (const auto& [protocol, shape] : present) file << protocol << ' ' << shape << '\n';
     }
     std::ifstream file(path);
+    int released_version = 0;
+    ASSERT_TRUE(file >> released_version);
+    ASSERT_GE(wire_version, released_version);
+    if (wire_version > released_version) return;
     std::size_t checked = 0;
     for (std::string protocol, released; file >> protocol >> released; ++checked)
         EXPECT_PRED2(only_appends, released, present.at(protocol)) << protocol;

@@ -12,6 +12,7 @@ from live_plant import FLOWS, ServingTest, children_of, eventually
 from program import SOURCE
 
 SPENT = "too few for an outage"
+OTHER_WIRE = "run one release in the whole plant"
 COMMIT = "2f959196"
 FOLDER = Path(os.environ["PUNCTUAL_BUILD"]) / "release-0.3.0"
 RELEASED = FOLDER / "build/bin/punctual"
@@ -62,6 +63,8 @@ class RunningRelease(ServingTest):
             rows = {kind: self.rows(kind) for kind in ("readings", "receipts", "commands")}
 
         self.punctual("check", self.plant)
+        self.assertIn(OTHER_WIRE, self.punctual("watch", "--for", "1", "--access", kept, status=3))
+        self.assertIn(OTHER_WIRE, self.punctual("apply", self.plant, status=3))
         self.finish(run, interrupt=True)
         fences = self.fences()
         run = self.run_plant()
@@ -72,7 +75,9 @@ class RunningRelease(ServingTest):
             self.assertTrue(before)
             self.assertLessEqual(before, self.rows(kind), kind)
         self.assertIn("revoked", self.punctual("watch", "--for", "1", "--access", revoked, status=3))
-        self.assertIn("PT-1.PV", self.call(RELEASED, "watch", "--for", "2", "--access", kept))
+        self.assertIn("PT-1.PV", self.punctual("watch", "--for", "2", "--access", kept))
+        with mock.patch.dict(os.environ, PUNCTUAL=str(RELEASED)):
+            self.assertIn(OTHER_WIRE, self.punctual("watch", "--for", "1", "--access", kept, status=3))
         self.start("controller")
         for flow in "PT-1.PV", "PV-1.OUT":
             eventually(lambda: self.state_of(flow)[0] == "admitted")

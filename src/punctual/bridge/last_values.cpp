@@ -13,6 +13,8 @@ constexpr std::size_t page_rows = 1000;
 /// time.
 constexpr int time_factor = 4;
 constexpr Duration most_credit = 8s;
+/// A gateway that has not answered by then is asked again.
+constexpr Duration answer_time = 1s;
 
 }  // namespace
 
@@ -44,7 +46,7 @@ void LastValues::ask_gateways() {
         Witness& witness = witnesses_[each.gateway];
         if (witness.started != never || port_.now() < witness.ask_at) continue;
         if (ask_(each.gateway, std::bind_front(&LastValues::on_memory, this)))
-            witness.ask_at = port_.now() + std::exchange(witness.pause, 2 * witness.pause);
+            witness.ask_at = port_.now() + answer_time;
     }
 }
 

@@ -33,7 +33,6 @@ private:
     /// One gateway's memory.
     struct Witness {
         Instant ask_at = Instant::min();
-        Duration pause = 1s;      ///< Until it is asked again. It doubles, since a gateway of 0.3.0 never answers.
         Instant started = never;  ///< Once it has answered.
     };
     /// The latest that is known of a flow.

@@ -144,7 +144,6 @@ Change::Change(net::Loop& loop, live::StateFolder state, net::Credential command
     const bool recalls_leaver =
         recall(running_, gateway_names(loaded_.directory), administrator_.reports()).has_value();
     if (!dry_run || lists.empty()) require_majority(lists, trial_.directory(), recalls_leaver);
-    if (!dry_run) lists.require_this_release();
     known_ = live::learn(state_, lists);
     // Without a majority, clients may never be told of it.
     if (!recalls_leaver && lists.has_majority(lists.members(running_))) trial_.await_version(running_.version);

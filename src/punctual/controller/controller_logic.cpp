@@ -268,8 +268,7 @@ void Controller::Logic::handle(GatewayLink& /*from*/, const wire::StillSearching
     history.wait_longer(around.now, searching.request);
 }
 
-void Controller::Logic::handle(GatewayLink& from, const wire::DirectoryUpdate& sent) {
-    const wire::DirectoryUpdate update = sent.in_full();
+void Controller::Logic::handle(GatewayLink& from, const wire::DirectoryUpdate& update) {
     from.gave_lists = true;
     from.hardware = hardware_by_address(update.directory);
     from.other_lists.reset();

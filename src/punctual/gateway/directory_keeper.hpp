@@ -47,7 +47,7 @@ public:
     [[nodiscard]] const std::string& trouble() const;
 
     /// The last that was confirmed, or that the gateway started with. Clients hear of no other.
-    [[nodiscard]] wire::DirectoryUpdate for_clients() const { return wire::DirectoryUpdate::for_clients(*confirmed_); }
+    [[nodiscard]] wire::DirectoryUpdate for_clients() const { return {*confirmed_}; }
     /// Of the one on this disk.
     [[nodiscard]] const wire::DirectoryStamp& saved_stamp() const { return saved_stamp_; }
     [[nodiscard]] const Directory& directory() const { return *directory_; }

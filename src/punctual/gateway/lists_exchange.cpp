@@ -97,16 +97,8 @@ void ListsExchange::on_folder(Instant now, const Directory& given) {
     if (gateway_.directory.has_offer()) gateway_.quorum.poll(now);
 }
 
-void ListsExchange::on_proposal(Instant now, LinkId controller, const wire::DirectoryUpdate& proposed) {
+void ListsExchange::on_proposal(Instant now, const wire::DirectoryUpdate& proposed) {
     if (proposal_ || proposed.directory.version <= gateway_.directory.stamp().version) return;
-    // A controller of 0.3.0, which gives no `made_from`, repeats its proposal until it sees the version that it has
-    // asked for. It alone is told that number, and goes back to the plant's at the next change.
-    if (proposed.made_from == 0 && same_lists(proposed.directory, gateway_.directory.directory())) {
-        if (!gateway_.directory.is_confirmed()) return;
-        wire::DirectoryUpdate answer = gateway_.directory.for_clients();
-        answer.directory.version = proposed.directory.version;
-        return gateway_.to_clients.send(controller, answer);
-    }
     proposal_ = {proposed, now};
     gateway_.quorum.poll(now);
 }
@@ -137,8 +129,8 @@ void ListsExchange::advance(Instant now) {
     const Instant current_to = gateway_.quorum.current_to(now);
     if (gateway_.directory.follow_folder(current_to)) gateway_.on_change(now);
     if (!proposal_ || current_to < proposal_->since || !gateway_.quorum.majority_answered(proposal_->since)) return;
-    auto [proposed, made_from, only_for_clients] = std::exchange(proposal_, std::nullopt)->update;
-    if (made_from != 0 && made_from != gateway_.directory.stamp().version) return;
+    auto [proposed, made_from] = std::exchange(proposal_, std::nullopt)->update;
+    if (made_from != gateway_.directory.stamp().version) return;
     // Only `apply` changes gateways or channels. A proposal from before its last change would undo that.
     const Directory& in_force = gateway_.directory.directory();
     if (proposed.version <= in_force.version || !same_gateways(proposed, in_force) || proposed.band != in_force.band)

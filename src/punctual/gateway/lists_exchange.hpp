@@ -24,7 +24,6 @@ public:
         ReadQuorum& quorum;
         const Clients& clients;
         Outlet<wire::ToPeer>& to_peers;
-        Outlet<wire::ToController>& to_clients;
         /// Other lists are in force.
         std::function<void(Instant)> on_change;
     };
@@ -40,7 +39,7 @@ public:
 
     void on_folder(Instant now, const Directory& given);
     /// A controller sends its change again until it is confirmed.
-    void on_proposal(Instant now, LinkId controller, const wire::DirectoryUpdate& proposed);
+    void on_proposal(Instant now, const wire::DirectoryUpdate& proposed);
     /// An administrator has read a quorum itself. Lists that break the rules are ignored.
     void take_change(Instant now, const Directory& newer);
     void on_written();

@@ -320,7 +320,7 @@ void StoreTracker::on_offer(Instant now, Address from, const wire::Offer& offer)
     inherit_trims();
     widen_doubt(offer.stores);
     merge(kept_.table, offer.stores);
-    offer.enrolled ? enrolment_.merge(*offer.enrolled) : enrolment_.adopt(offer.stores);
+    enrolment_.merge(offer.enrolled);
     if (theirs) check(*theirs);
     retire_others();
     // Only now, since a table that is out of date would find stores gone again, and at a later time.

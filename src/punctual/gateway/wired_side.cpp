@@ -45,7 +45,7 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
       clients(to_clients),
       checkpoints(config, notes_at_start, {log, directory, serial_blocks, stores, ring, clients, to_clients}),
       quorum(ring, [this] { return checkpoints.whole(); }),
-      lists({directory, ring, quorum, clients, to_peers, to_clients, std::bind_front(&Parts::spread_directory, this)}),
+      lists({directory, ring, quorum, clients, to_peers, std::bind_front(&Parts::spread_directory, this)}),
       revocations(notes_at_start, {log, ring, quorum, clients, std::bind_front(&Parts::on_client_bytes, this)}),
       administrators({{ports.wire, counters},
                       log,

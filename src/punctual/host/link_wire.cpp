@@ -160,9 +160,14 @@ void LinkWire::on_message(LinkId id, ByteView message) {
     Connection& connection = *connections_.at(id);
     if (connection.doomed) return;
     if (connection.held) return keep(connection, connection.held_in, message);
-    if (!message.empty()) {
-        connection.understood = message[0] == wire_version;
-        if (!connection.understood) strangers_[connection.peer.name] = {message[0], net::machine_now()};
+    // The first message is the handshake. This end has sent its own by now, so both can name the other's version.
+    if (!connection.understood && !message.empty()) {
+        if (message[0] != wire_version) {
+            strangers_[connection.peer.name] = {message[0], net::machine_now()};
+            flush(id);
+            return close(id);
+        }
+        connection.understood = true;
     }
     waker_.enter([&](Instant now) { host_->on_link_message(now, id, message); });
 }
@@ -233,8 +238,10 @@ std::string LinkWire::other_versions() const {
         peers.push_back(fmt::format("{} speaks version {}", name, stranger.version));
     }
     if (peers.empty()) return {};
-    return fmt::format("this program speaks version {} of the wire, and {}: run one release in the whole plant",
-                       wire_version, fmt::join(peers, ", "));
+    return fmt::format(
+        "this program speaks version {} of the wire, and {}: run one release in the whole plant, and build your own "
+        "programs against it",
+        wire_version, fmt::join(peers, ", "));
 }
 
 bool LinkWire::understands_some() const {

@@ -61,7 +61,7 @@ public:
             scaled(std::min(expires - now, life_of(Kind::command, flow->spec)), 1 - 2e-6 * clock_ppm_);
         const Grant grant = grants_.grant(id);
         const bool spare = (grant.spare || !has_q_class(flow->spec)) && !handling.promised;
-        // Clients of 0.3.0 state none.
+        // An opening has no values, and so no label of its own.
         const Label& packed = payload.label.meaning != Meaning::unstated ? payload.label : flow->label;
         const Label label{sink_.original(id, packed.meaning)};
         Message command = make_message(

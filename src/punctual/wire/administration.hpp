@@ -18,7 +18,7 @@ struct Lists {
     std::uint32_t flows_used = 0;
     bool whole = false;  ///< As in `PollAnswer`.
     PlantKeys keys;
-    std::vector<std::uint8_t> first_channels;  ///< As in `GatewayConfig`. A gateway of 0.3.0 sends none.
+    std::vector<std::uint8_t> first_channels;  ///< As in `GatewayConfig`.
     std::optional<UtcTime> certificate_ends;   ///< Of the gateway's own. Likewise.
     Duration running_for{};                    ///< Of the plant, as in `Pulse`.
     static auto fields(auto& self) {

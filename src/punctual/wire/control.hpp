@@ -357,24 +357,8 @@ struct StillSearching {
 /// From a gateway, the directory in force. To a gateway, a change, which counts if its version is higher.
 struct DirectoryUpdate {
     Directory directory;
-    std::uint64_t made_from = 0;  ///< A proposal that gives this version counts only while that is in force.
-    /// A client of 0.3.0 can't read lists at the stage `released`. So clients are sent `retiring`, and this.
-    bool is_released = false;
-
-    static DirectoryUpdate for_clients(Directory lists) {
-        std::optional<GatewayChange>& change = lists.membership.change;
-        if (!change || change->stage != GatewayChange::Stage::released) return {std::move(lists)};
-        change->stage = GatewayChange::Stage::retiring;
-        return {.directory = std::move(lists), .is_released = true};
-    }
-    /// Undoes that.
-    [[nodiscard]] DirectoryUpdate in_full() const {
-        DirectoryUpdate full{directory};
-        std::optional<GatewayChange>& change = full.directory.membership.change;
-        if (change && is_released) change->stage = GatewayChange::Stage::released;
-        return full;
-    }
-    static auto fields(auto& self) { return std::tie(self.directory, self.made_from, self.is_released); }
+    std::uint64_t made_from = 0;  ///< A client's change counts only while this version is in force.
+    static auto fields(auto& self) { return std::tie(self.directory, self.made_from); }
 };
 
 using ToGateway = std::variant<Hello, ClockBeat, Command, Claims, Checkpoints, Notes, HistoryRequest, DirectoryUpdate,

@@ -38,7 +38,7 @@ void take_dates(HistoryRow& kept, const HistoryRow& copy) {
 }
 
 bool is_copy(const HistoryRow& first, const HistoryRow& second) {
-    // Labels are not compared. A gateway labels the rows of a client of 0.3.0, each time that they are sent.
+    // Labels are not compared. Old stores have copies of a row that earlier gateways labelled at different times.
     if (first.kind != second.kind || first.payload != second.payload) return false;
     if (first.kind != RowKind::arrival) {
         return std::tie(first.at, first.uncertainty, first.code, first.text) ==

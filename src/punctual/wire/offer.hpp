@@ -70,7 +70,7 @@ struct Offer {
     std::uint64_t stored_bytes = 0;
     Duration keeps_for{};
     bool coarse = false;  ///< `batches` had too many gaps for a message, so it names some that the sender lacks.
-    std::optional<std::vector<Enrolled>> enrolled;  ///< Nothing from 0.3.0.
+    std::vector<Enrolled> enrolled;
 
     [[nodiscard]] bool well_formed() const {
         return batches.well_formed() && stores.well_formed() && taken.well_formed() && damage.batches.well_formed() &&

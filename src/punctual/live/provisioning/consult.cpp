@@ -80,7 +80,6 @@ Running consult_gateways(const StateFolder& state, const Provisioning& next) {
         lists = Administrator(loop, state, next.addresses).read(known.directory);
     }
     if (!lists.is_complete(lists.members(known.directory))) recall_renewals(state);
-    lists.require_this_release();
     Running running =
         lists.empty() ? Running{} : Running{lists.gateways(), first_channels(state, lists), lists.running_for()};
     const bool lists_may_change = is_edit(next.loaded, known) || has_open_trial(state);

@@ -36,13 +36,6 @@ const Directory& GatewayLists::directory() const {
     return directory_;
 }
 
-void GatewayLists::require_this_release() const {
-    if (empty() || !first_channels_.empty()) return;
-    throw BadInput(
-        "the gateways run an earlier release, which can't read the files of this one: use that release's command, or "
-        "upgrade the plant first");
-}
-
 std::set<std::string> GatewayLists::gateways() const {
     std::set<std::string> names;
     for (const auto& [name, whole] : whole_) names.insert(name);

@@ -36,8 +36,6 @@ public:
     [[nodiscard]] Duration running_for() const { return running_for_; }
     /// When the last of their certificates ends.
     [[nodiscard]] std::optional<UtcTime> certificates_end() const { return certificates_end_; }
-    /// Throws BadInput if all that have answered are of 0.3.0, since they could not start from folders of this release.
-    void require_this_release() const;
     /// Those that have been read.
     [[nodiscard]] std::set<std::string> gateways() const;
     [[nodiscard]] bool empty() const { return whole_.empty(); }
