@@ -10,6 +10,7 @@ if(PROJECT_IS_TOP_LEVEL AND NOT CMAKE_BUILD_TYPE)
     set(CMAKE_BUILD_TYPE Release)
 endif()
 
+include(cmake/unity.cmake)
 include(cmake/parts.cmake)
 find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)

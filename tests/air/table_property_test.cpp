@@ -3,7 +3,7 @@
 // The same random traffic runs twice: with tables, and with hosts that open each of those windows themselves.
 // One seed in 5,000 differs harmlessly: two radios' windows end in one microsecond, and they draw their backoffs from
 // the air's random numbers in the other order.
-namespace punctual {
+namespace punctual::table_property_test {
 namespace {
 
 constexpr std::size_t devices = RandomHosts::devices;
@@ -153,4 +153,4 @@ TEST(TableOfWindows, ActsAsIfTheHostOpenedEachInTime) {
 }
 
 }  // namespace
-}  // namespace punctual
+}  // namespace punctual::table_property_test

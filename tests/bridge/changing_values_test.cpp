@@ -13,7 +13,7 @@
 #include "punctual/values/json.hpp"
 #include "punctual/values/revisions.hpp"
 
-namespace punctual::bridge {
+namespace punctual::bridge::changing_values_test {
 namespace {
 
 constexpr FlowId sensor{0};
@@ -195,4 +195,4 @@ TEST_P(ChangingValues, ReadEverywhereAsAtTheirSource) {
 INSTANTIATE_TEST_SUITE_P(Seeds, ChangingValues, testing::Range(1, 9));
 
 }  // namespace
-}  // namespace punctual::bridge
+}  // namespace punctual::bridge::changing_values_test

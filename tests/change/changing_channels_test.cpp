@@ -4,7 +4,7 @@
 #include "stories/story.hpp"
 #include "support/known_issue.hpp"
 
-namespace punctual::change {
+namespace punctual::change::changing_channels_test {
 namespace {
 
 constexpr Duration start = 30s;
@@ -133,4 +133,4 @@ TEST_F(ChangingChannels, StandbyPlansFollow) {
 }
 
 }  // namespace
-}  // namespace punctual::change
+}  // namespace punctual::change::changing_channels_test

@@ -4,7 +4,7 @@
 
 #include <numeric>
 
-namespace punctual {
+namespace punctual::seal_test {
 namespace {
 
 const CcmKey key(Key{1, 2, 3});
@@ -49,4 +49,4 @@ TEST(Cmac, MatchesRfc4493ExampleOne) {
 }
 
 }  // namespace
-}  // namespace punctual
+}  // namespace punctual::seal_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace punctual::mesh {
+namespace punctual::mesh::clean_record_test {
 namespace {
 
 constexpr double q = 0.95;
@@ -77,4 +77,4 @@ TEST(CleanRecord, IsNotGivenToAFlowThatNeverHadOne) {
 }
 
 }  // namespace
-}  // namespace punctual::mesh
+}  // namespace punctual::mesh::clean_record_test

@@ -1,7 +1,7 @@
 #include "data_plane/plans.hpp"
 #include "support/known_issue.hpp"
 
-namespace punctual::mesh {
+namespace punctual::mesh::commands_test {
 namespace {
 
 constexpr FlowId other_valve{10};
@@ -115,4 +115,4 @@ TEST(Commands, ForADeadValveAreSeldomTried) {
 }
 
 }  // namespace
-}  // namespace punctual::mesh
+}  // namespace punctual::mesh::commands_test

@@ -2,7 +2,7 @@
 
 #include "gateway/cluster.hpp"
 
-namespace punctual::testing {
+namespace punctual::testing::boot_keeper_test {
 namespace {
 
 using ::testing::HasSubstr;
@@ -124,4 +124,4 @@ TEST(DeputysCounts, AreNotUsedAgainByTheNextStart) {
 }
 
 }  // namespace
-}  // namespace punctual::testing
+}  // namespace punctual::testing::boot_keeper_test

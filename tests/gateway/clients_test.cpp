@@ -22,7 +22,7 @@ std::optional<Message> last_from(const Cluster& cluster, std::size_t gateway) {
     return last;
 }
 
-void restart(Cluster& cluster, std::size_t gateway) {
+void power_cycle(Cluster& cluster, std::size_t gateway) {
     cluster.power_off(gateway);
     cluster.start(gateway);
 }
@@ -96,7 +96,7 @@ TEST(Revocations, SpreadAlsoToAGatewayThatWasOffAndAreNeverForgotten) {
     cluster.run_for(1s);
     // Gateway 1 has it only from its disk, and gateway 2 only from gateway 1.
     cluster.power_off(0);
-    restart(cluster, 1);
+    power_cycle(cluster, 1);
     cluster.start(2);
     cluster.run_for(150ms);
     EXPECT_THAT(cluster.pulses[2].trouble, HasSubstr("revoked"));
@@ -215,7 +215,7 @@ TEST(Checkpoints, TheHighestSurvivesARestart) {
     Cluster cluster(3);
     cluster.send(0, wire::Checkpoints{{{sensor, 9, {1}}, {sensor, 9, {2}}, {sensor, 8, {3}}}});
     cluster.run_for(200ms);
-    restart(cluster, 0);
+    power_cycle(cluster, 0);
     cluster.run_for(2ms);
     const auto kept = last_from<wire::Checkpoints>(cluster, 0).value().checkpoints;
     ASSERT_EQ(kept.size(), 1);
@@ -229,7 +229,7 @@ TEST(SerialBlocks, ReachEveryGatewayAndSurviveABlackout) {
     cluster.run_for(1s);
     EXPECT_EQ(cluster[1].learnt[sensor], 3 * serial_block);
     cluster.power_off(0);
-    restart(cluster, 1);
+    power_cycle(cluster, 1);
     EXPECT_EQ(cluster[1].learnt[sensor], 3 * serial_block);
     cluster.start(2);
     cluster.run_for(1ms);
@@ -253,7 +253,7 @@ TEST(SerialBlocks, OfACommandReachPeersBeforeItsReceiptCanAndLaterControllersToo
         EXPECT_EQ(cluster[2].learnt[valve], serial);
     }
     cluster.run_for(200ms);
-    restart(cluster, 2);
+    power_cycle(cluster, 2);
     cluster.run_for(2ms);
     const auto told = last_from<wire::Checkpoints>(cluster, 2).value().checkpoints;
     ASSERT_EQ(told.size(), 1);
@@ -272,7 +272,7 @@ TEST(Directory, AChangeReachesAGatewayThatWasOffAndSurvivesABlackout) {
     EXPECT_EQ(last_from<wire::DirectoryUpdate>(cluster, 1).value().directory, changed);
 
     cluster.power_off(0);
-    restart(cluster, 1);
+    power_cycle(cluster, 1);
     cluster.start(2);
     cluster.run_for(10ms);
     EXPECT_EQ(cluster[1].mesh_directory, changed);

@@ -2,7 +2,7 @@
 
 #include "gateway/cluster.hpp"
 
-namespace punctual::testing {
+namespace punctual::testing::revocations_test {
 namespace {
 
 using ::testing::HasSubstr;
@@ -164,4 +164,4 @@ TEST(NewFolders, ServeInPairsButNotAloneOrBesideACopy) {
 }
 
 }  // namespace
-}  // namespace punctual::testing
+}  // namespace punctual::testing::revocations_test

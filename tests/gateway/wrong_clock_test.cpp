@@ -3,7 +3,7 @@
 
 #include "gateway/cluster.hpp"
 
-namespace punctual::testing {
+namespace punctual::testing::wrong_clock_test {
 namespace {
 
 using ::testing::HasSubstr;
@@ -222,4 +222,4 @@ TEST(WrongClocks, ThatLeapAheadShortenNoRowsLife) {
 }
 
 }  // namespace
-}  // namespace punctual::testing
+}  // namespace punctual::testing::wrong_clock_test

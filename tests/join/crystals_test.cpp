@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace punctual::mesh {
+namespace punctual::mesh::crystals_test {
 namespace {
 
 constexpr Address parent{1};
@@ -42,4 +42,4 @@ TEST_F(ADevice, FollowsAChangeOfRateThatItsParentsDoubtDoesNotExplain) {
 }
 
 }  // namespace
-}  // namespace punctual::mesh
+}  // namespace punctual::mesh::crystals_test

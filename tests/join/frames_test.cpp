@@ -7,7 +7,7 @@
 #include "join/rig/rig.hpp"
 #include "punctual/mesh/join/wire_time.hpp"
 
-namespace punctual::mesh {
+namespace punctual::mesh::frames_test {
 namespace {
 
 const Timing timing{Hardware()};
@@ -130,4 +130,4 @@ TEST(JoinFuzz, NeighboursAndPeersThatSayAnythingBringNoNodeDown) {
 }
 
 }  // namespace
-}  // namespace punctual::mesh
+}  // namespace punctual::mesh::frames_test

@@ -2,7 +2,9 @@
 # one more field in their messages. The linker takes those first, and then has no need of the libraries' own.
 set(changed gateway/checkpoint_feed gateway/client_messages gateway/clients gateway/gateway gateway/peer_messages
     live/gateway/rehearsal live/process/supervisor_link)
-list(TRANSFORM changed REPLACE ".+" "${PROJECT_SOURCE_DIR}/src/punctual/\\0.cpp")
+list(TRANSFORM changed APPEND .cpp)
+punctual_replaceable(${changed})
+list(TRANSFORM changed PREPEND ${PROJECT_SOURCE_DIR}/src/punctual/)
 add_executable(punctual-later ${changed} $<TARGET_OBJECTS:punctual>)
 target_link_libraries(punctual-later PRIVATE punctual_all_parts)
 target_compile_definitions(punctual-later PRIVATE PUNCTUAL_RELEASE="99.0")

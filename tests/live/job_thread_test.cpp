@@ -4,7 +4,7 @@
 
 #include <thread>
 
-namespace punctual::live {
+namespace punctual::live::job_thread_test {
 namespace {
 
 using testing::ElementsAre;
@@ -68,4 +68,4 @@ TEST_F(JobThreadTest, PassesOnWhatAJobThrows) {
 }
 
 }  // namespace
-}  // namespace punctual::live
+}  // namespace punctual::live::job_thread_test

@@ -6,7 +6,7 @@
 #include "punctual/mesh/manage/member.hpp"
 #include "punctual/mesh/manage/plan_codec.hpp"
 
-namespace punctual::mesh {
+namespace punctual::mesh::forged_notice_test {
 namespace {
 
 constexpr Address gateway{1};
@@ -93,4 +93,4 @@ TEST_F(ForgedNotice, StartsNoStandbyPlanThatWasGivenTheOldKey) {
 }
 
 }  // namespace
-}  // namespace punctual::mesh
+}  // namespace punctual::mesh::forged_notice_test

@@ -5,7 +5,7 @@
 #include "punctual/mesh/manage/parcel_contents.hpp"
 #include "punctual/mesh/manage/plan_codec.hpp"
 
-namespace punctual::mesh {
+namespace punctual::mesh::formats_test {
 namespace {
 
 constexpr Address node{20};
@@ -100,4 +100,4 @@ TEST(ParcelParsers, GiveNothingOrWhatCanBeWrittenAndReadAgain) {
 }
 
 }  // namespace
-}  // namespace punctual::mesh
+}  // namespace punctual::mesh::formats_test

@@ -6,7 +6,7 @@
 #include "punctual/mesh/manage/plan_codec.hpp"
 #include "punctual/wire/core_fields.hpp"
 
-namespace punctual::mesh {
+namespace punctual::mesh::member_test {
 namespace {
 
 using Purpose = DeviceReport::Purpose;
@@ -131,4 +131,4 @@ TEST_F(AMember, TakeNoGrantThatALaterOneHasOvertaken) {
 }
 
 }  // namespace
-}  // namespace punctual::mesh
+}  // namespace punctual::mesh::member_test

@@ -7,7 +7,7 @@
 #include "punctual/mesh/manage/plan_codec.hpp"
 #include "punctual/wire/core_fields.hpp"
 
-namespace punctual::mesh {
+namespace punctual::mesh::old_hop_key_test {
 namespace {
 
 constexpr Address valve{20};
@@ -117,4 +117,4 @@ TEST_F(AfterARevocation, ADeviceThatNoNewKeyReachesNoticesThatItsTimeIsHeldBack)
 }
 
 }  // namespace
-}  // namespace punctual::mesh
+}  // namespace punctual::mesh::old_hop_key_test

@@ -5,7 +5,7 @@
 #include "manage/sample_plan.hpp"
 #include "punctual/mesh/manage/plan_codec.hpp"
 
-namespace punctual::mesh {
+namespace punctual::mesh::plan_keeper_test {
 namespace {
 
 constexpr Address node{20};
@@ -92,4 +92,4 @@ TEST_F(APlanKeeper, TakesNoNoticeUnderAHopKeyThatHasBeenReplaced) {
 }
 
 }  // namespace
-}  // namespace punctual::mesh
+}  // namespace punctual::mesh::plan_keeper_test

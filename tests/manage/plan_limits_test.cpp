@@ -3,7 +3,7 @@
 
 #include "punctual/mesh/manage/plan_order.hpp"
 
-namespace punctual::mesh {
+namespace punctual::mesh::plan_limits_test {
 namespace {
 
 constexpr Address gateway{0};
@@ -47,4 +47,4 @@ TEST(PlanLimits, ARelayGetsRoutesToAlmostAThousandValves) { EXPECT_EQ(plan_behin
 TEST(PlanLimits, ValvesBeyondARelaysRoutesLeaveEveryDeviceItsPlan) { EXPECT_EQ(plan_behind_a_relay(17).size(), 19); }
 
 }  // namespace
-}  // namespace punctual::mesh
+}  // namespace punctual::mesh::plan_limits_test

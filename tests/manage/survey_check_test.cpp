@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace punctual::mesh {
+namespace punctual::mesh::survey_check_test {
 namespace {
 
 constexpr Address gateway{0};
@@ -72,4 +72,4 @@ TEST_F(SurveyCheckTest, ALinkThatAFullTableLeftOutIsNoNews) {
 }
 
 }  // namespace
-}  // namespace punctual::mesh
+}  // namespace punctual::mesh::survey_check_test

@@ -4,7 +4,7 @@
 
 #include "punctual/core/random.hpp"
 
-namespace punctual::mesh {
+namespace punctual::mesh::hop_guard_test {
 namespace {
 
 constexpr Address child_address{7};
@@ -213,4 +213,4 @@ TEST_F(HopGuards, RandomBodiesAreRefusedAndThoseThatDecodeEncodeToNoMore) {
 }
 
 }  // namespace
-}  // namespace punctual::mesh
+}  // namespace punctual::mesh::hop_guard_test

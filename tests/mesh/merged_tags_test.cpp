@@ -8,7 +8,7 @@
 // Its `start` would be shadowed in the headers above.
 #include "mesh/fakes.hpp"
 
-namespace punctual::mesh {
+namespace punctual::mesh::merged_tags_test {
 namespace {
 
 constexpr Address relay{9};
@@ -228,4 +228,4 @@ TEST_F(MergedTags, SpoilLessAndLessIfARelayAltersAnyFlowNowAndThen) {
 }
 
 }  // namespace
-}  // namespace punctual::mesh
+}  // namespace punctual::mesh::merged_tags_test

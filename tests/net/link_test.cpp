@@ -7,7 +7,7 @@
 #include "punctual/net/local_socket.hpp"
 #include "support/scratch_folder.hpp"
 
-namespace punctual::net {
+namespace punctual::net::link_test {
 namespace {
 
 using Message = std::vector<std::uint8_t>;
@@ -140,4 +140,4 @@ TEST(Timer, FiresOnceAtTheLastTimeSetAndNeverEarly) {
 }
 
 }  // namespace
-}  // namespace punctual::net
+}  // namespace punctual::net::link_test

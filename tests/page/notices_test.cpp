@@ -5,7 +5,7 @@
 #include "punctual/core/random.hpp"
 #include "punctual/sim/plant_builder.hpp"
 
-namespace punctual::page {
+namespace punctual::page::notices_test {
 namespace {
 
 using testing::ElementsAre;
@@ -110,4 +110,4 @@ TEST_F(Upset, WhatStaysWrongIsToldOnceAndSoIsItsReturn) {
 }
 
 }  // namespace
-}  // namespace punctual::page
+}  // namespace punctual::page::notices_test

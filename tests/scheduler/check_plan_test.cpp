@@ -5,7 +5,7 @@
 
 #include "scheduler/drawn_task.hpp"
 
-namespace punctual::mesh {
+namespace punctual::mesh::check_plan_test {
 namespace {
 
 using Use = Link::Use;
@@ -207,4 +207,4 @@ TEST_F(CheckPlan, FindsTooManyAndTooFewRoutes) {
 }
 
 }  // namespace
-}  // namespace punctual::mesh
+}  // namespace punctual::mesh::check_plan_test

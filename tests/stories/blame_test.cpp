@@ -3,7 +3,7 @@
 #include "punctual/sim/plant_builder.hpp"
 #include "punctual/sim/simulation.hpp"
 
-namespace punctual {
+namespace punctual::blame_test {
 namespace {
 
 using testing::Each;
@@ -234,4 +234,4 @@ TEST_F(Blame, AWatcherThatComesLateHearsTheStandingMarkAndJudgesForItselfOnceThe
 }
 
 }  // namespace
-}  // namespace punctual
+}  // namespace punctual::blame_test

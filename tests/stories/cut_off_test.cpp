@@ -1,6 +1,6 @@
 #include "stories/story.hpp"
 
-namespace punctual {
+namespace punctual::cut_off_test {
 namespace {
 
 constexpr Duration period = 10ms;
@@ -53,4 +53,4 @@ TEST_P(CutOff, ReadingsAndCommandsReturnFromBehindAWall) {
 INSTANTIATE_TEST_SUITE_P(ForAWholeField, CutOff, testing::Values(255, 256, serial_block - 1, serial_block));
 
 }  // namespace
-}  // namespace punctual
+}  // namespace punctual::cut_off_test

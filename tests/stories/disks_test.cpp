@@ -1,6 +1,6 @@
 #include "stories/story.hpp"
 
-namespace punctual {
+namespace punctual::disks_test {
 namespace {
 
 using Disk = event::PowerOff::Disk;
@@ -199,4 +199,4 @@ TEST_F(Disks, LosingAllAtOnceIsReported) {
 }
 
 }  // namespace
-}  // namespace punctual
+}  // namespace punctual::disks_test

@@ -1,7 +1,7 @@
 #include "stories/links.hpp"
 #include "support/known_issue.hpp"
 
-namespace punctual {
+namespace punctual::rejoining_test {
 namespace {
 
 constexpr FlowSpec sensor{.period = 500ms, .deadline = 2s, .q = 0.9};
@@ -208,4 +208,4 @@ INSTANTIATE_TEST_SUITE_P(Patterns, CutWires,
                          testing::Combine(testing::ValuesIn(joined_patterns()), testing::Values(0, 15)));
 
 }  // namespace
-}  // namespace punctual
+}  // namespace punctual::rejoining_test

@@ -2,7 +2,7 @@
 
 #include "punctual/wire/replication.hpp"
 
-namespace punctual {
+namespace punctual::codec_test {
 namespace {
 
 template <class T>
@@ -69,4 +69,4 @@ TEST(Codec, AListCannotClaimMoreMemoryThanTheLimit) {
 }
 
 }  // namespace
-}  // namespace punctual
+}  // namespace punctual::codec_test

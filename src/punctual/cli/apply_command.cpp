@@ -144,7 +144,7 @@ private:
     std::optional<std::filesystem::path> addresses_;
 };
 
-const Registration<ApplyCommand> registration{"apply", "Put a plant's edited lists in force while it runs"};
+const Registration<ApplyCommand> apply_command{"apply", "Put a plant's edited lists in force while it runs"};
 
 }  // namespace
 }  // namespace punctual::cli

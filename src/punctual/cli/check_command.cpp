@@ -81,7 +81,7 @@ private:
     bool json_ = false;
 };
 
-const Registration<CheckCommand> registration{"check", "List every mistake in a plant's files and its scenarios"};
+const Registration<CheckCommand> check_command{"check", "List every mistake in a plant's files and its scenarios"};
 
 }  // namespace
 }  // namespace punctual::cli

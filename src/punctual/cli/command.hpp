@@ -9,7 +9,7 @@
 
 // A command is one file, NAME_command.cpp, that defines a Command and registers it:
 //
-//     const Registration<LinksCommand> registration{"links", "List every audible link as CSV"};
+//     const Registration<LinksCommand> links_command{"links", "List every audible link as CSV"};
 namespace punctual::cli {
 
 enum class ExitStatus {

@@ -72,7 +72,7 @@ private:
     bool revoke_ = false;
 };
 
-const Registration<CredentialCommand> registration{"credential", "Issue or revoke a client's credential"};
+const Registration<CredentialCommand> credential_command{"credential", "Issue or revoke a client's credential"};
 
 }  // namespace
 }  // namespace punctual::cli

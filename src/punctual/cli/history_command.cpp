@@ -186,7 +186,7 @@ private:
     bool json_ = false;
 };
 
-const Registration<HistoryCommand> registration{"history", "Print stored readings, commands or changes of status"};
+const Registration<HistoryCommand> history_command{"history", "Print stored readings, commands or changes of status"};
 
 }  // namespace
 }  // namespace punctual::cli

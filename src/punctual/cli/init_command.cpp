@@ -19,7 +19,7 @@ site_seed = 1  # Fixes each link's shadowing. Try a few, since a real site's is 
 # channels = [11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26]
 )";
 
-constexpr std::string_view devices = R"(device,role,x_m,y_m
+constexpr std::string_view example_devices = R"(device,role,x_m,y_m
 GW-1,gateway,0,0
 GW-2,gateway,40,0
 GW-3,gateway,20,30
@@ -59,11 +59,13 @@ flows = ["PT-101.PV", "PT-102.PV"]
 type = "power_off"
 at_s = 45
 for_s = 5
-devices = ["GW-2"]
+example_devices = ["GW-2"]
 )";
 
-constexpr std::array<std::pair<std::string_view, std::string_view>, 4> starter_files{
-    {{"plant.toml", settings}, {"devices.csv", devices}, {"flows.csv", flows}, {"scenarios/alarm.toml", alarm}}};
+constexpr std::array<std::pair<std::string_view, std::string_view>, 4> starter_files{{{"plant.toml", settings},
+                                                                                      {"devices.csv", example_devices},
+                                                                                      {"flows.csv", flows},
+                                                                                      {"scenarios/alarm.toml", alarm}}};
 
 class InitCommand final : public Command {
 public:
@@ -99,7 +101,7 @@ private:
     std::filesystem::path folder_ = "plant";
 };
 
-const Registration<InitCommand> registration{"init", "Write a small plant to edit"};
+const Registration<InitCommand> init_command{"init", "Write a small plant to edit"};
 
 }  // namespace
 }  // namespace punctual::cli

@@ -125,7 +125,7 @@ private:
     bool each_radio_ = false;
 };
 
-const Registration<LinksCommand> registration{"links", "Show each device's links, in a running plant or a record"};
+const Registration<LinksCommand> links_command{"links", "Show each device's links, in a running plant or a record"};
 
 }  // namespace
 }  // namespace punctual::cli

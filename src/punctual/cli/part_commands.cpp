@@ -136,10 +136,11 @@ private:
     std::vector<std::string> names_;
 };
 
-const Registration<AirCommand> air{"air", "Start the simulated air by itself"};
-const Registration<GatewayCommand> gateway{"gateway", "Start one gateway by itself"};
-const Registration<DevicesCommand> devices{"devices", "Start simulated devices by themselves"};
-const Registration<PlayControllerCommand> play_controller{"play-controller", "A scenario's controller, for `run`"};
+const Registration<AirCommand> air_command{"air", "Start the simulated air by itself"};
+const Registration<GatewayCommand> gateway_command{"gateway", "Start one gateway by itself"};
+const Registration<DevicesCommand> devices_command{"devices", "Start simulated devices by themselves"};
+const Registration<PlayControllerCommand> play_controller_command{"play-controller",
+                                                                  "A scenario's controller, for `run`"};
 
 }  // namespace
 }  // namespace punctual::cli

@@ -84,7 +84,7 @@ private:
     std::uint64_t jobs_ = std::max(1U, std::thread::hardware_concurrency());
 };
 
-const Registration<PlanCommand> registration{
+const Registration<PlanCommand> plan_command{
     "plan", "Say which flows would be admitted, how much room is left, and what to add"};
 
 }  // namespace

@@ -74,8 +74,8 @@ private:
     std::vector<std::string> never_ran_;
 };
 
-const Registration<ProvisionCommand> registration{"provision",
-                                                  "Make the keys and folders to spread a plant over machines"};
+const Registration<ProvisionCommand> provision_command{"provision",
+                                                       "Make the keys and folders to spread a plant over machines"};
 
 }  // namespace
 }  // namespace punctual::cli

@@ -93,7 +93,7 @@ private:
     bool stolen_ = false;
 };
 
-const Registration<RenewCommand> registration{"renew", "Renew certificates and keys while the plant runs"};
+const Registration<RenewCommand> renew_command{"renew", "Renew certificates and keys while the plant runs"};
 
 }  // namespace
 }  // namespace punctual::cli

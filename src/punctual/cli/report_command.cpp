@@ -41,7 +41,7 @@ private:
     bool json_ = false;
 };
 
-const Registration<ReportCommand> registration{"report", "Check a saved record against the promises"};
+const Registration<ReportCommand> report_command{"report", "Check a saved record against the promises"};
 
 }  // namespace
 }  // namespace punctual::cli

@@ -60,7 +60,7 @@ private:
     bool json_ = false;
 };
 
-const Registration<RestartCommand> registration{"restart", "Restart gateways one at a time, without losing a loop"};
+const Registration<RestartCommand> restart_command{"restart", "Restart gateways one at a time, without losing a loop"};
 
 }  // namespace
 }  // namespace punctual::cli

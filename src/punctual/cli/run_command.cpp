@@ -54,7 +54,7 @@ private:
     std::optional<std::string> metrics_;
 };
 
-const Registration<RunCommand> registration{"run", "Run a plant in real time, with a process for each node"};
+const Registration<RunCommand> run_command{"run", "Run a plant in real time, with a process for each node"};
 
 }  // namespace
 }  // namespace punctual::cli

@@ -147,7 +147,7 @@ private:
     std::optional<CommandResult> result_;
 };
 
-const Registration<SendCommand> registration{"send", "Send one command to a valve of a running plant"};
+const Registration<SendCommand> send_command{"send", "Send one command to a valve of a running plant"};
 
 }  // namespace
 }  // namespace punctual::cli

@@ -62,7 +62,7 @@ private:
     std::vector<std::string> traced_;
 };
 
-const Registration<SimCommand> registration{"sim", "Run a plant in virtual time, and check every promise"};
+const Registration<SimCommand> sim_command{"sim", "Run a plant in virtual time, and check every promise"};
 
 }  // namespace
 }  // namespace punctual::cli

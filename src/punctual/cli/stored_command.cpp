@@ -46,7 +46,7 @@ private:
     std::optional<live::Path> disk_;
 };
 
-const Registration<StoredCommand> registration{"stored", "List what is on one gateway's disk, as CSV"};
+const Registration<StoredCommand> stored_command{"stored", "List what is on one gateway's disk, as CSV"};
 
 }  // namespace
 }  // namespace punctual::cli

@@ -86,7 +86,7 @@ private:
     std::map<std::string, std::map<std::string, std::string>> failed_;  ///< By seed and kind.
 };
 
-const Registration<SwarmCommand> registration{"swarm", "Check every promise on random plants under random faults"};
+const Registration<SwarmCommand> swarm_command{"swarm", "Check every promise on random plants under random faults"};
 
 }  // namespace
 }  // namespace punctual::cli

@@ -78,7 +78,7 @@ private:
     LivePlantOptions live_;
 };
 
-const Registration<ViewCommand> registration{"view", "Serve a web page that shows a running plant or a record"};
+const Registration<ViewCommand> view_command{"view", "Serve a web page that shows a running plant or a record"};
 
 }  // namespace
 }  // namespace punctual::cli

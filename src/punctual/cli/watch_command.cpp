@@ -119,8 +119,8 @@ private:
     bool standby_ = false;
 };
 
-const Registration<WatchCommand> watch{"watch", "Print a running plant's readings and changes of status"};
-const Registration<ControllerCommand> controller{"controller", "Start a stand-in controller by itself"};
+const Registration<WatchCommand> watch_command{"watch", "Print a running plant's readings and changes of status"};
+const Registration<ControllerCommand> controller_command{"controller", "Start a stand-in controller by itself"};
 
 }  // namespace
 }  // namespace punctual::cli

@@ -8,7 +8,7 @@ namespace punctual {
 namespace {
 
 // A client that is a second behind is interrupted anyway. This leaves it time to ask a few gateways in turn.
-constexpr Duration offer_life = 3s;
+constexpr Duration checkpoint_offer_life = 3s;
 
 }  // namespace
 
@@ -47,7 +47,7 @@ bool CheckpointFeed::serve(const wire::CheckpointsWanted& wanted) {
 }
 
 void CheckpointFeed::drop_old_offers(Instant now) {
-    std::erase_if(offered_, [now](const auto& each) { return now > each.second.at + offer_life; });
+    std::erase_if(offered_, [now](const auto& each) { return now > each.second.at + checkpoint_offer_life; });
 }
 
 }  // namespace punctual

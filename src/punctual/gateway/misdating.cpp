@@ -8,7 +8,7 @@ namespace {
 constexpr const char* misdated_note = "misdated";
 constexpr const char* last_change_note = "last-change";
 // A doubt begins 2 s early, which covers less.
-constexpr Duration least_step = 1s;
+constexpr Duration least_doubted_step = 1s;
 constexpr Duration most{codec::max_ticks};
 
 }  // namespace
@@ -23,7 +23,7 @@ void Misdating::tick(Instant now, UtcTime utc, std::optional<Duration> error) {
     if (last_) {
         // Rows' intervals cover a step within the errors.
         const Duration step = abs(utc - last_->utc - (now - last_->at));
-        if (step > least_step + *error + last_->error) add({.step = step});
+        if (step > least_doubted_step + *error + last_->error) add({.step = step});
     }
     last_ = {now, utc, *error};
 }
@@ -32,7 +32,7 @@ void Misdating::on_controllers_rows(const wire::TimeSpan& times) {
     if (!last_) return;
     const Duration ahead = times.to - last_->utc;
     // It is rounded up, so that a clock that creeps is not noted at every row.
-    if (ahead > std::max(known_.ahead, least_step + last_->error)) add({.ahead = ahead + least_step});
+    if (ahead > std::max(known_.ahead, least_doubted_step + last_->error)) add({.ahead = ahead + least_doubted_step});
 }
 
 void Misdating::on_changes(const wire::Batch& batch) {

@@ -8,12 +8,12 @@ namespace punctual {
 namespace {
 
 constexpr Duration offer_period = 2s;
-constexpr Duration offer_life = 3 * offer_period;
+constexpr Duration repair_offer_life = 3 * offer_period;
 constexpr Duration settling_time = 50ms;
 constexpr Duration answer_time = 1s;
 // Pages are fetched while the last are being synced, but no more than share the next sync.
-constexpr std::size_t max_waiting_bytes = BatchLog::shared_page_bytes;
-constexpr std::size_t max_page_bytes = std::size_t{1} << 20;
+constexpr std::size_t max_unsynced_bytes = BatchLog::shared_page_bytes;
+constexpr std::size_t max_repair_page_bytes = std::size_t{1} << 20;
 constexpr Duration disk_wait = 1ms;
 
 }  // namespace
@@ -34,7 +34,7 @@ void Repair::tick(Instant now) {
         unsynced_ = {};
     }
 
-    std::erase_if(donors_, [&](const auto& donor) { return now - donor.second.offered_at > offer_life; });
+    std::erase_if(donors_, [&](const auto& donor) { return now - donor.second.offered_at > repair_offer_life; });
     Holdings missing;
     for (auto& [address, donor] : donors_) {
         settle(address, donor);
@@ -85,7 +85,7 @@ void Repair::on_offer(Instant now, Address from, const wire::Offer& offer) {
     owes_answer_ = owes_answer_ || begins_to_wait;
     // Logs that their disks limit differ a little, and so do the rows that they have trimmed.
     const std::uint64_t room = std::min(config_.retention.bytes, counters_.stored_bytes + counters_.stored_bytes / 4);
-    const bool is_larger = offer.stored_bytes > room + max_page_bytes;
+    const bool is_larger = offer.stored_bytes > room + max_repair_page_bytes;
     donor.keeps_more = is_larger || offer.keeps_for > config_.retention.age;
     donor.declined_some = false;
     donor.offered_at = now;
@@ -93,7 +93,7 @@ void Repair::on_offer(Instant now, Address from, const wire::Offer& offer) {
     donor.reached.reset();
     settle(from, donor);
     // It may be far off in the ring, and neither a fetch nor an offer goes to a peer that is not watched.
-    if (offer.awaits_taken || !donor.missing.empty()) ring_.take_interest(from, now + offer_life);
+    if (offer.awaits_taken || !donor.missing.empty()) ring_.take_interest(from, now + repair_offer_life);
     if (offer.awaits_offer) ring_.take_interest(from, now + 2 * beat_period);
 }
 
@@ -112,7 +112,7 @@ void Repair::on_wakeup(Instant now) {
     if (now < fetch_at_) return;
     fetch_at_ = never;
     if (log_.error()) return;
-    if (log_.waiting_bytes() > max_waiting_bytes) {
+    if (log_.waiting_bytes() > max_unsynced_bytes) {
         fetch_at_ = now + disk_wait;
         return;
     }
@@ -161,7 +161,8 @@ void Repair::on_want(Address from, wire::Want want) {
                   reading_for_.erase(from);
                   wire::Page page{{}, extent.date, extent.birth, log_.expiry().age_clock()};
                   std::size_t bytes = 0;
-                  for (auto batch = batches.rbegin(); batch != batches.rend() && bytes < max_page_bytes; ++batch) {
+                  for (auto batch = batches.rbegin(); batch != batches.rend() && bytes < max_repair_page_bytes;
+                       ++batch) {
                       if (!wanted.contains(batch->id)) continue;
                       page.batches.push_back(*batch);
                       bytes += sizeof(wire::Batch) + batch->rows.size();

@@ -29,9 +29,9 @@ private:
 };
 
 /// Connecting within a machine succeeds or fails at once; only the answer waits for the loop.
-class Attempt final : public Pending {
+class LocalAttempt final : public Pending {
 public:
-    Attempt(Loop& loop, const std::filesystem::path& path, OnConnect on_connect)
+    LocalAttempt(Loop& loop, const std::filesystem::path& path, OnConnect on_connect)
         : timer_(loop, [&loop, path, on_connect = std::move(on_connect)] {
               auto socket = std::make_shared<Protocol::socket>(loop.context());
               try {
@@ -59,7 +59,9 @@ std::unique_ptr<Pending> listen_local(Loop& loop, const std::filesystem::path& p
 }
 
 Connector local_connector(Loop& loop, const std::filesystem::path& path) {
-    return [&loop, path](OnConnect on_connect) { return std::make_unique<Attempt>(loop, path, std::move(on_connect)); };
+    return [&loop, path](OnConnect on_connect) {
+        return std::make_unique<LocalAttempt>(loop, path, std::move(on_connect));
+    };
 }
 
 std::unique_ptr<Link> local_link(Loop& loop, Descriptor socket) {

@@ -10,7 +10,7 @@
 namespace punctual {
 namespace {
 
-using Values = std::map<std::string, std::string>;
+using SettingValues = std::map<std::string, std::string>;
 
 void read_trace_path(const TomlValue& value, const std::filesystem::path& folder,
                      std::optional<std::filesystem::path>& path) {
@@ -32,7 +32,7 @@ std::string trace_in_words(const std::optional<std::filesystem::path>& path) {
 }
 
 /// Puts what each key then stands at into `values`, so that no key can be read and left out of `setting_values`.
-void read_radio(TomlSection section, const std::filesystem::path& folder, RadioSettings& radio, Values& values) {
+void read_radio(TomlSection section, const std::filesystem::path& folder, RadioSettings& radio, SettingValues& values) {
     const auto note = [&](std::string_view key, const auto& value) {
         values[fmt::format("radio.{}", key)] = fmt::to_string(value);
     };
@@ -81,7 +81,7 @@ void read_radio(TomlSection section, const std::filesystem::path& folder, RadioS
 }
 
 void apply(std::string_view text, const std::string& source, const std::filesystem::path& folder, Plant& plant,
-           Mistakes& mistakes, Values& values) {
+           Mistakes& mistakes, SettingValues& values) {
     const auto table = parse_toml(text, source, mistakes);
     if (!table) return;
     TomlSection section(*table, {mistakes, source});
@@ -95,9 +95,9 @@ void apply(std::string_view text, const std::string& source, const std::filesyst
     section.finish();
 }
 
-Values read_all(const std::filesystem::path& folder, const std::vector<std::string>& overrides, Plant& plant,
-                Mistakes& mistakes) {
-    Values values{{"name", "(none)"}};
+SettingValues read_all(const std::filesystem::path& folder, const std::vector<std::string>& overrides, Plant& plant,
+                       Mistakes& mistakes) {
+    SettingValues values{{"name", "(none)"}};
     apply("[radio]", "the defaults", folder, plant, mistakes, values);
     plant.name = std::filesystem::canonical(folder).filename().string();
     const std::filesystem::path file = folder / "plant.toml";
@@ -113,10 +113,10 @@ void read_settings(const std::filesystem::path& folder, const std::vector<std::s
     read_all(folder, overrides, plant, mistakes);
 }
 
-Values setting_values(const std::filesystem::path& folder, const std::vector<std::string>& overrides) {
+SettingValues setting_values(const std::filesystem::path& folder, const std::vector<std::string>& overrides) {
     Plant plant;
     Mistakes mistakes;
-    Values values = read_all(folder, overrides, plant, mistakes);
+    SettingValues values = read_all(folder, overrides, plant, mistakes);
     mistakes.throw_if_any();
     values["radio.links"] = trace_in_words(plant.radio.links);
     values["radio.noise_trace"] = trace_in_words(plant.radio.noise_trace);

@@ -43,8 +43,9 @@ public:
     void add_label(std::string_view column, const std::string& label, std::size_t most_bytes) {
         add(column, label, flaw_in_text(label));
         if (label.size() <= most_bytes) return;
-        const std::size_t bytes =
-            boost::replace_all_copy(label, "\uFFFD", "?").size() - (label.ends_with("...") ? 3 : 0);
+        std::vector<char> as_read;
+        boost::replace_all_copy(std::back_inserter(as_read), label, "\uFFFD", "?");
+        const std::size_t bytes = as_read.size() - (label.ends_with("...") ? 3 : 0);
         if (bytes > most_bytes) add(column, label, fmt::format("is longer than {} bytes", most_bytes));
     }
 

@@ -15,7 +15,7 @@ constexpr std::size_t most_batches = 64;
 constexpr std::ptrdiff_t most_rows = 2 * batch_rows;
 // A full writer is then empty in about a second.
 constexpr int last_batches_a_beat = 16;
-constexpr Duration patience = 700ms;
+constexpr Duration write_patience = 700ms;
 // From the last rows that a dying controller gets written until its standby is in charge, with some slack.
 constexpr Duration takeover = 1500ms;
 // A controller may have yet to write what its standby saw this long before its last claims.
@@ -172,7 +172,7 @@ void NoteWriter::send(Instant now, GatewayLinks& gateways, LinkId link, Sent& ba
     gateways.send(link, batch.notes);
     gateways.flush(link);
     batch.to = is_prompt(now, gateways, link) ? std::optional(link) : std::nullopt;
-    batch.retry_at = now + patience;
+    batch.retry_at = now + write_patience;
 }
 
 void NoteWriter::flush(Instant now, GatewayLinks& gateways) {

@@ -7,7 +7,7 @@ namespace {
 
 // A predecessor's last claims may have lain in a gateway's socket, but then they come all at once.
 constexpr Duration shortest_company = 250ms;
-constexpr std::size_t most_remembered = 256;
+constexpr std::size_t most_others = 256;
 
 }  // namespace
 
@@ -26,7 +26,7 @@ void Others::on_claims(Instant now, std::uint64_t controller) {
     Heard& heard = place->second;
     if (added || heard.gone) ++version_;
     heard = {heard.first, now};
-    if (heard_.size() > most_remembered)
+    if (heard_.size() > most_others)
         heard_.erase(std::ranges::min_element(heard_, {}, [](const auto& each) { return each.second.last; }));
 }
 

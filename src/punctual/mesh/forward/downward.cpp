@@ -8,15 +8,15 @@ namespace punctual::mesh {
 namespace {
 
 /// A retry costs a command about a tenth of a cycle.
-constexpr double theta_per_cycle = 10;
+constexpr double command_theta_per_cycle = 10;
 /// Of a hop that has sent no news yet.
 constexpr int usual_windows = 8;
-constexpr double usual_success = 0.97;
+constexpr double usual_command_success = 0.97;
 constexpr std::size_t usual_body_bytes = 22;
-constexpr Duration news_life = 20s;
+constexpr Duration downward_news_life = 20s;
 constexpr Duration unused_news_life = 4s;
 /// A closed way is tried again after this time.
-constexpr Duration closed_life = 1s;
+constexpr Duration closed_way_life = 1s;
 /// A link that fails more than this is to blame for a bound that does not fit.
 constexpr double weak_chance = 0.8;
 /// A relay whose acknowledgement was lost misses the next tries, since it is passing the command on. To leave it sooner
@@ -42,7 +42,7 @@ constexpr double cost_of_preempting = 0.8;
 constexpr double slack_in_hand = cycle_ticks / 4.0;
 /// A relay's appointments are less full than a gateway's, and later hops may have no clear window at all.
 constexpr double relay_slack_in_hand = cycle_ticks * 0.6;
-constexpr double cost_of_chance = 3;  ///< At random, so that senders that have collided part.
+constexpr double random_window_cost = 3;  ///< At random, so that senders that have collided part.
 
 /// From a try that fails to the next, on average.
 Duration retry_gap(const Link& link, const Timing& timing, std::size_t body_bytes) {
@@ -79,11 +79,11 @@ Downward::Downward(const SlotClock& clock, const HopGuard& guard, Queue& queue, 
       guard_(guard),
       queue_(queue),
       random_(random),
-      theta_{static_cast<float>(theta_per_cycle / to_ms(clock.timing.cycle()))} {
+      theta_{static_cast<float>(command_theta_per_cycle / to_ms(clock.timing.cycle()))} {
     const Timing& timing = clock.timing;
     const Duration gap = timing.cycle() / usual_windows;
     usual_slot_ = timing.slot_ticks(usual_body_bytes) * timing.tick;
-    usual_hop_ = planned_hop(usual_slot_ + gap / 2, gap, usual_success, theta_).delay(theta_);
+    usual_hop_ = planned_hop(usual_slot_ + gap / 2, gap, usual_command_success, theta_).delay(theta_);
 }
 
 void Downward::set_plan(const NodePlan& plan, std::span<LinkState> links) {
@@ -136,7 +136,7 @@ Downward::Route* Downward::find(FlowId flow) {
 }
 
 bool Downward::works(Instant now, const Way& way) const {
-    return !is_shunned(now, *way.link) && !(way.news.closed && now < way.news_at + closed_life) &&
+    return !is_shunned(now, *way.link) && !(way.news.closed && now < way.news_at + closed_way_life) &&
            guard_.clock_doubt(now, way.next);
 }
 
@@ -163,7 +163,8 @@ Duration Downward::queues_beyond(Instant now, const Way& way) const {
 
 Delay Downward::beyond(Instant now, const Way& way) const {
     // Bad news keeps commands from a way, and with them all better news.
-    const bool has_news = now < way.news_at + (way.sent_at + unused_news_life < now ? unused_news_life : news_life);
+    const bool has_news =
+        now < way.news_at + (way.sent_at + unused_news_life < now ? unused_news_life : downward_news_life);
     return hop_toll(now, guard_, *way.link) + (has_news ? way.news.delay : std::max(way.hops - 1, 0) * usual_hop_);
 }
 
@@ -260,7 +261,7 @@ Few<Slot, most_radios> Downward::choose(Instant now, RadiosFree free) {
             const double cost = ticks(slot.first_bit - now) + cost_of_a_failure / chance + cost_of_slack * slack -
                                 gain_of_company * load.count +
                                 (slot.preempts ? cost_of_preempting * std::max(slack - in_hand, 0.0) : 0) +
-                                cost_of_chance * random_.uniform();
+                                random_window_cost * random_.uniform();
             candidates.push_back({load.importance(), cost, slot, first.bits});
         }
     }
@@ -390,7 +391,8 @@ void Downward::on_news(Instant now, const LinkState& link, const WayDownNews& ne
 std::optional<WayDownNews> Downward::next_news(Instant now) {
     Route* next = nullptr;
     for (Route& route : routes_) {
-        if (now < route.used_at + news_life && (next == nullptr || route.told_at < next->told_at)) next = &route;
+        if (now < route.used_at + downward_news_life && (next == nullptr || route.told_at < next->told_at))
+            next = &route;
     }
     if (next == nullptr) return std::nullopt;
     next->told_at = now;

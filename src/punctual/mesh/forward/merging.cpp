@@ -12,13 +12,13 @@ namespace {
 constexpr std::size_t most_flows = 512;
 /// Too short for a page of serials to have gone another way, at any period over 18 ms.
 constexpr Duration brief_memory = 300ms;
-constexpr Duration memory = 5s;
+constexpr Duration long_memory = 5s;
 /// Less than `SerialWindow::guess` allows for, since an acknowledgement may have been another frame's.
 constexpr Serial longest_step = serial_page / 2;
 
 /// Time for the gateway to name the flow. It doubles while objections go on, as they do if a relay alters any flow.
 constexpr Duration first_pause = 250ms;
-constexpr Duration longest_pause = 64s;
+constexpr Duration longest_merge_pause = 64s;
 /// A flow that is named again is barred for four times as long, up to three hours.
 constexpr Duration first_bar = 10s;
 constexpr std::uint8_t most_bars = 6;
@@ -31,7 +31,7 @@ bool Merging::allows(Instant now, Address gateway, const Message& message) const
     if (flow == flows_.end() || flow->id != message.flow || flow->gateway != gateway || now < flow->barred_until)
         return false;
     const Instant taken_at = message.kind == Kind::proof ? flow->taken_at : flow->payload_taken_at;
-    if (taken_at <= now - memory) return false;
+    if (taken_at <= now - long_memory) return false;
     // A device that has restarted begins a block that the gateway may not know of, and sends no bare proof at first.
     if (!message.brief)
         return is_bare_proof(message) || message.serial % serial_block > std::min<Serial>(flow->place, serial_page);
@@ -67,7 +67,7 @@ void Merging::on_objection(Instant now, const Objection& objection) {
         flow.bars = std::min<std::uint8_t>(flow.bars + 1, most_bars);
         flow.barred_until = now + first_bar * (1 << 2 * (flow.bars - 1));
     } else if (now >= paused_until_) {
-        pause_ = paused_until_ > now - longest_pause ? std::min(2 * pause_, longest_pause) : first_pause;
+        pause_ = paused_until_ > now - longest_merge_pause ? std::min(2 * pause_, longest_merge_pause) : first_pause;
         paused_until_ = now + pause_;
         // Each flow must show its own tag, however slow it is.
         for (Flow& flow : flows_) flow.gateway = broadcast;

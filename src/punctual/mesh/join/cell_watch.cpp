@@ -7,7 +7,7 @@ namespace {
 constexpr std::size_t most_watched = 64;
 constexpr int periods_for_a_turn = 6;
 /// A window is ordered this long before its turn, since a host may be late.
-constexpr Duration order_lead = 3ms;
+constexpr Duration cell_order_lead = 3ms;
 /// Far more than come between two calls of `take_sightings`. Further ones are ignored.
 constexpr std::size_t most_sightings = 256;
 
@@ -54,7 +54,7 @@ Instant CellWatch::run(Instant now) {
     if (now < rests_until_) return rests_until_;
     if (next_ && now < next_->window.from - state_.timing.turn) state_.open_window(now, next_->radio, next_->window);
 
-    const Instant from = std::max(now, next_ ? next_->end : now) + state_.timing.turn + order_lead;
+    const Instant from = std::max(now, next_ ? next_->end : now) + state_.timing.turn + cell_order_lead;
     next_.reset();
     const Duration period = Timetable::beacon_period(state_.timing);
     const auto turn = static_cast<std::size_t>(state_.network(now).time_since_epoch() / (periods_for_a_turn * period));
@@ -65,7 +65,8 @@ Instant CellWatch::run(Instant now) {
     // Each device's next beacon only was considered, so later ones need another look.
     const Instant horizon = now + period / 8;
     if (next_ && next_->window.from > horizon) next_.reset();
-    return rests_until_ = next_ ? next_->window.from - state_.timing.turn - order_lead : horizon - 2 * order_lead;
+    return rests_until_ =
+               next_ ? next_->window.from - state_.timing.turn - cell_order_lead : horizon - 2 * cell_order_lead;
 }
 
 }  // namespace punctual::mesh

@@ -13,7 +13,7 @@ constexpr std::size_t epoch_bits = 32;
 constexpr std::size_t short_time_bits = 18;
 constexpr std::size_t long_time_bits = 44;
 constexpr std::size_t age_bits = 10;
-constexpr Stamp most_age = (1 << age_bits) - 1;
+constexpr Stamp most_coded_age = (1 << age_bits) - 1;
 constexpr std::size_t group_bits = std::bit_width(radio_groups - 1);
 constexpr std::size_t radios_bits = std::bit_width(most_radios - 1U);
 constexpr std::size_t queued_bits = 8;
@@ -102,7 +102,7 @@ FrameBody JoinCodec::before_statement(const Beacon& beacon) const {
     const bool is_long = ticks >> short_time_bits != 0 || !beacon.notice.empty();
     out.put_flag(is_long);
     out.put(ticks, is_long ? long_time_bits : short_time_bits);
-    out.put(std::clamp<Stamp>(stamp_at(beacon.sent_at, timing_) - beacon.stamp, 0, most_age), age_bits);
+    out.put(std::clamp<Stamp>(stamp_at(beacon.sent_at, timing_) - beacon.stamp, 0, most_coded_age), age_bits);
     if (beacon.tuning) put_tuning(out, *beacon.tuning, beacon.sent_at, Timetable::beacon_period(timing_));
     out.put(beacon.rank, rank_bits);
     out.put_flag(beacon.is_minority);

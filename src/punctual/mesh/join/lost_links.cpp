@@ -15,7 +15,7 @@ constexpr int calls_to_confirm = 5;
 /// Under a link's former mean: about one deviation of its beacons.
 constexpr float usual_fade_db = 4;
 /// Over the sensitivity. Such a link is good, whatever it was before.
-constexpr float strong_margin_db = 9;
+constexpr float good_link_margin_db = 9;
 
 bool is_used(const NodePlan& plan, Address neighbour) {
     const auto is_way_up = [&](const Link& link) {
@@ -29,7 +29,7 @@ bool is_used(const NodePlan& plan, Address neighbour) {
 
 LostLinks::LostLinks(const Hardware& hardware)
     : patience_(patience * Timing(hardware).cycle()),
-      strong_dbm_(static_cast<float>(hardware.sensitivity_dbm) + strong_margin_db) {}
+      strong_dbm_(static_cast<float>(hardware.sensitivity_dbm) + good_link_margin_db) {}
 
 void LostLinks::forget(Instant now, std::size_t place) {
     losses_.erase(losses_.nth(place));

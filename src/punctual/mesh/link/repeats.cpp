@@ -7,14 +7,14 @@
 namespace punctual::mesh {
 namespace {
 
-constexpr std::size_t most_owed = 8;
+constexpr std::size_t most_owed_repeats = 8;
 /// The first acknowledgement may be lost.
 constexpr int tellings_of_a_gap = 2;
 
 }  // namespace
 
 void OwedGaps::add(Instant now, const FrameGap& gap) {
-    if (owed_.size() == most_owed) owed_.erase(owed_.begin());
+    if (owed_.size() == most_owed_repeats) owed_.erase(owed_.begin());
     // Every device with a flow sends again by then.
     owed_.push_back({gap, now + timing::missed_heartbeat});
 }

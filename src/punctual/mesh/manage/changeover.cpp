@@ -53,10 +53,11 @@ std::vector<Opening> openings_of(const PlantView& view, const Part* part, Addres
     const std::optional<NodePlan> plan =
         part != nullptr ? decode_plan(part->assignment.plan, node, 1, view.hardware) : std::nullopt;
     if (!plan || plan->windows.empty()) return {{node, 0, 0}};
-    std::vector<Opening> openings(std::min(plan->windows.size(), most_openings));
-    for (std::size_t place = 0; place < openings.size(); ++place) {
-        const Window& window = plan->windows[place * plan->windows.size() / openings.size()];
-        openings[place] = {node, window.start, window.channel};
+    std::vector<Opening> openings;
+    const std::size_t count = std::min(plan->windows.size(), most_openings);
+    for (std::size_t place = 0; place < count; ++place) {
+        const Window& window = plan->windows[place * plan->windows.size() / count];
+        openings.push_back({node, window.start, window.channel});
     }
     return openings;
 }

@@ -15,7 +15,7 @@ constexpr float least_dbm = -135;
 /// A plan uses a link's better channels, so the steps are finest there.
 constexpr std::array<float, 1 << LinkReport::bits_per_channel> gaps_db{0, 2, 4, 6, 8, 11, 15, 25};
 static_assert(LinkReport::bits_per_channel == NoiseReport::bits_per_channel);
-constexpr float most_delivery = LinkReport::full_delivery;
+constexpr float delivery_scale = LinkReport::full_delivery;
 
 std::uint8_t to_level(float dbm) { return std::lround(std::clamp(2 * (dbm - least_dbm), 0.F, 255.F)); }
 float from_level(std::uint8_t level) { return least_dbm + static_cast<float>(level) / 2; }
@@ -62,7 +62,7 @@ LinkReport to_report(const HeardLink& link, const Hardware& hardware) {
     const float best =
         link.signal_dbm[std::ranges::max(hardware.channels, {}, [&](Channel one) { return link.signal_dbm[one]; })];
     LinkReport report{link.from, to_level(best),
-                      static_cast<std::uint8_t>(std::lround(std::clamp(link.delivery, 0.F, 1.F) * most_delivery)),
+                      static_cast<std::uint8_t>(std::lround(std::clamp(link.delivery, 0.F, 1.F) * delivery_scale)),
                       to_gaps(link.signal_dbm, best, hardware), link.is_two_way};
     guess_unmeasured(report, hardware.channels);
     return report;
@@ -70,7 +70,7 @@ LinkReport to_report(const HeardLink& link, const Hardware& hardware) {
 
 HeardLink from_report(const LinkReport& report, const Hardware& hardware) {
     return {report.from, from_gaps(report.below, from_level(report.best), -1, hardware),
-            std::min(static_cast<float>(report.delivery) / most_delivery, 1.F), report.is_two_way};
+            std::min(static_cast<float>(report.delivery) / delivery_scale, 1.F), report.is_two_way};
 }
 
 NoiseReport to_report(const ByChannel<float>& noise_dbm, const Hardware& hardware) {

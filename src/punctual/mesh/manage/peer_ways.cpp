@@ -7,7 +7,7 @@ namespace punctual::mesh {
 namespace {
 
 /// If the silent gateway is dead, the others have said so by then, and nothing is sent round in vain.
-constexpr Duration patience = 1s;
+constexpr Duration silent_peer_patience = 1s;
 
 }  // namespace
 
@@ -36,8 +36,9 @@ std::vector<Address> PeerWays::review(Instant now, std::span<const Address> gate
     for (const Address gateway : gateways) {
         if (gateway == self_) continue;
         Peer& peer = peers_.try_emplace(gateway, Peer{now}).first->second;
-        const Unheard way =
-            now >= peer.silent_since + patience ? shortest_way(gateway, now - longest_silence) : Unheard{gateway};
+        const Unheard way = now >= peer.silent_since + silent_peer_patience
+                                ? shortest_way(gateway, now - longest_silence)
+                                : Unheard{gateway};
         if (!peer.unheard || now >= peer.silent_since + longest_silence) unheard_.push_back(way);
         if (std::exchange(peer.via, way.via) != way.via) changed.push_back(gateway);
     }

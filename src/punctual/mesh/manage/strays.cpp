@@ -13,7 +13,7 @@ constexpr std::ptrdiff_t most_probing = 8;
 /// For the next part of a survey.
 constexpr Duration part_patience = 2s;
 /// For a survey that has been requested, and for those of the strays through which a stray is reached.
-constexpr Duration survey_patience = 8s;
+constexpr Duration requested_survey_patience = 8s;
 /// Over the sensitivity. Such a link works although its one beacon may have been lucky.
 constexpr double ample_margin_db = 12;
 /// Over a weaker one, a parcel would hold up the others for seconds and then fail.
@@ -65,7 +65,7 @@ std::vector<Strays::Ends> Strays::on_report(Instant now, Address node, const Dev
     if (report.purpose == plea || (report.purpose == survey && contains(now, node))) on_stray(now, node, report);
     if (const Part* part = view_.deployment.find(node); report.purpose == confirm && contains(now, node)) {
         const Stray& stray = strays_.at(node);
-        const bool is_surveying = now < std::min(stray.turn_at + survey_patience, stray.surveyed_at);
+        const bool is_surveying = now < std::min(stray.turn_at + requested_survey_patience, stray.surveyed_at);
         if (part != nullptr && report.held == part->version && !is_surveying) strays_.erase(node);
     }
 
@@ -148,7 +148,8 @@ std::vector<std::pair<Address, std::size_t>> Strays::take_surveyed(Instant now) 
     for (const auto& [device, stray] : strays_) {
         if (is_unsurveyed(device)) continue;
         const std::vector<Address> way = way_from(now, device, stray.links);
-        if (way.empty() || (std::ranges::any_of(way, is_unsurveyed) && now < stray.surveyed_at + survey_patience))
+        if (way.empty() ||
+            (std::ranges::any_of(way, is_unsurveyed) && now < stray.surveyed_at + requested_survey_patience))
             continue;
         if (const auto region = view_.deployment.region_of(way.back())) placed.emplace_back(device, *region);
     }

@@ -11,7 +11,7 @@ namespace {
 
 // Costs are about the milliseconds that a command loses, at 250 kbit/s. They were fitted with those of tree.cpp.
 constexpr double ms_per_tick = 0.1;
-constexpr double hop_cost = 2.5;
+constexpr double route_hop_cost = 2.5;
 /// A valve is judged by its slowest commands, which meet several times the mean of retries and waits.
 constexpr double retry_weight = 6;
 constexpr double waiting_weight = 1.5;
@@ -20,9 +20,9 @@ constexpr double other_command_cost = 1.35;
 /// A link that fails more than this does so for seconds at a time, which no retry mends. A busy relay is better.
 constexpr double weak_failure = 0.25;
 constexpr double weakness_cost = 3000;
-constexpr double air_cost = 1.4;
+constexpr double route_air_cost = 1.4;
 /// A command waits for a busy relay, and pre-empts its children. The first ring can least afford that.
-constexpr double busy_relay_cost = 80;
+constexpr double route_busy_relay_cost = 80;
 /// Of that cost. With more, a chain of busy relays would cost more than one link that fails most tries.
 constexpr double most_busy_share = 0.25;
 constexpr double busy_gateway_cost = 33;
@@ -34,11 +34,11 @@ constexpr double new_link_cost = 0.8;
 constexpr double new_detour_link_cost = 2;
 
 /// Each valve is routed this often, since the first ones are routed blind to the rest.
-constexpr int passes = 2;
+constexpr int route_passes = 2;
 /// Twelve in a cycle are as close as a short command's retries can follow each other. They take a fifth of the
 /// receiver's time, and air when the plan is delivered. With fewer than six, all of a link's channels may fade at once.
-constexpr int most_windows = 12;
-constexpr int fewest_windows = most_windows / 2;
+constexpr int most_route_windows = 12;
+constexpr int fewest_windows = most_route_windows / 2;
 /// For a path whose slots alone take this share of the deadline. On ten hops they halved the commands lost.
 constexpr int tight_windows = 16;
 constexpr double tight_share = 0.17;
@@ -52,7 +52,7 @@ int windows_for(const ValveDemand& valve, std::size_t hops, const SlotSizes& siz
     const double on_air = static_cast<double>(hops) * sizes.slot(valve.needs.largest_bits) / cycle_ticks;
     const double chances = (sizes.in_cycles(valve.needs.deadline) - on_air) * fewest_windows;
     if (on_air > tight_share * sizes.in_cycles(valve.needs.deadline)) return tight_windows;
-    return chances >= static_cast<double>(24 + hops) ? fewest_windows : most_windows;
+    return chances >= static_cast<double>(24 + hops) ? fewest_windows : most_route_windows;
 }
 
 bool has_spare_radio(const Draft& draft, RadioIndex gateway) {
@@ -85,9 +85,10 @@ CommandRouter::CommandRouter(Draft& draft)
             if (!quality || !sends_commands(draft, neighbour.radio)) continue;
             const double failure = quality->window_failure;
             const double weakness = std::max(failure - weak_failure, 0.0);
-            const Inlet inlet{draft.model[neighbour.radio].node, device,
-                              weakness_cost * weakness * weakness + air_cost * draft.air_price() * quality->footprint,
-                              1 + retry_weight * failure * (0.4 + 0.6 * failure) / (1.05 - failure)};
+            const Inlet inlet{
+                draft.model[neighbour.radio].node, device,
+                weakness_cost * weakness * weakness + route_air_cost * draft.air_price() * quality->footprint,
+                1 + retry_weight * failure * (0.4 + 0.6 * failure) / (1.05 - failure)};
             // A gateway's radios come in a row, and it sends on the best.
             if (inlets.empty() || inlets.back().from != inlet.from) inlets.push_back(inlet);
             if (inlet.tries < inlets.back().tries) inlets.back() = inlet;
@@ -100,8 +101,8 @@ CommandRouter::CommandRouter(Draft& draft)
 
 void CommandRouter::price_relays(std::span<const double> busy) {
     for (const RadioIndex radio : draft_.model.all())
-        busy_costs_[radio] = busy_relay_cost * (std::min(busy[radio] * (busy[radio] + 0.3), most_busy_share) +
-                                                draft_.radios[radio].window_share / 2);
+        busy_costs_[radio] = route_busy_relay_cost * (std::min(busy[radio] * (busy[radio] + 0.3), most_busy_share) +
+                                                      draft_.radios[radio].window_share / 2);
 }
 
 const std::bitset<cycle_ticks>& CommandRouter::clear_starts(RadioIndex node, int slot) {
@@ -119,7 +120,7 @@ const std::bitset<cycle_ticks>& CommandRouter::clear_starts(RadioIndex node, int
 
 /// A try's slot, and the mean wait for a window in which neither end has an appointment.
 double CommandRouter::try_time(Inlet& inlet, int slot) {
-    const double least = ms_per_tick * (slot + cycle_ticks / 2.0 / most_windows);
+    const double least = ms_per_tick * (slot + cycle_ticks / 2.0 / most_route_windows);
     if (!has_appointments_) return least;
     const auto known = std::ranges::find(inlet.times, slot, &std::pair<int, double>::first);
     if (known != inlet.times.end()) return known->second;
@@ -245,7 +246,7 @@ void CommandRouter::reroute(std::size_t valve, bool within_tables) {
 
 void CommandRouter::sketch(std::span<const double> busy) {
     price_relays(busy);
-    for (int pass = 0; pass < passes; ++pass) {
+    for (int pass = 0; pass < route_passes; ++pass) {
         for (std::size_t valve = 0; valve < routes_.size(); ++valve) reroute(valve, false);
     }
 }
@@ -270,7 +271,7 @@ DraftLink& CommandRouter::enter(const Inlet& inlet, const ValveDemand& valve, do
     if (valve.priority == best) link.needs.include(valve.needs);
     link.essential_bits = std::max(link.essential_bits, valve.needs.largest_bits);
     const int for_load = static_cast<int>(std::ceil(2 * link.bits / SlotSizes::most_bits + link.messages));
-    link.wanted_windows = std::max({link.wanted_windows, windows, std::min(for_load, most_windows)});
+    link.wanted_windows = std::max({link.wanted_windows, windows, std::min(for_load, most_route_windows)});
     return link;
 }
 
@@ -281,7 +282,7 @@ void CommandRouter::route(std::span<const std::size_t> valves) {
     has_appointments_ = true;
     price_relays(busy);
     count_routes();
-    for (int pass = 0; pass < passes; ++pass) {
+    for (int pass = 0; pass < route_passes; ++pass) {
         for (const std::size_t valve : valves) reroute(valve, true);
     }
     for (const std::size_t valve : valves) {
@@ -292,7 +293,7 @@ void CommandRouter::route(std::span<const std::size_t> valves) {
         const int windows = windows_for(demand, routes_[valve].size(), draft_.sizes);
         auto hops = static_cast<int>(routes_[valve].size());
         for (const Inlet* inlet : routes_[valve]) {
-            const bool is_first = windows >= most_windows && draft_.is_gateway(inlet->from);
+            const bool is_first = windows >= most_route_windows && draft_.is_gateway(inlet->from);
             DraftLink& link = enter(*inlet, demand, 1, is_first ? most_gateway_windows : windows);
             draft_.routes[valve][inlet->from].way = {&link, hops--};
             route_counts_[inlet->from] += demand.flows.size();
@@ -314,7 +315,7 @@ void CommandRouter::add_detours(std::size_t valve) {
     const auto hops_from = [&](RadioIndex node) { return node == demand.device ? 0 : routes.at(node).way.hops; };
 
     std::vector<std::pair<double, RadioIndex>> ends;
-    const auto add_end = [&](RadioIndex node) { ends.emplace_back(2 * hop_cost * hops_from(node), node); };
+    const auto add_end = [&](RadioIndex node) { ends.emplace_back(2 * route_hop_cost * hops_from(node), node); };
     for (std::size_t hop = main.size() - 1; hop > 0; --hop) {
         add_end(main[hop]->to);
         const RadioIndex start = main[hop - 1]->from;

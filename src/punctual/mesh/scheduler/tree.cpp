@@ -12,7 +12,7 @@ namespace {
 // Costs are in units of one radio's whole time. The weights were fitted on Marrowind, `works`, `hall` and `skid`: see
 // journal/mesh-scheduler.md.
 
-constexpr int passes = 40;
+constexpr int tree_passes = 40;
 constexpr int passes_per_routing = 8;
 constexpr double first_temperature = 0.018;
 
@@ -36,7 +36,7 @@ constexpr double haste_cost = 0.05;
 constexpr double window_slack = 1.8;
 constexpr double gateway_window_slack = 7.7;
 /// The price of a busy relay rises with the fourth power of its load. A sixth of it lost 0.02 more at a relay's death.
-constexpr double busy_relay_cost = 18;
+constexpr double tree_busy_relay_cost = 18;
 constexpr double full_gateway_cost = 2.5;
 /// For more slots than fit at their full length, which would all be shortened and hold less together. At a
 /// tenth of this, `hall` got slots that took one bulky reading each, and lost 0.04 of its share.
@@ -61,7 +61,7 @@ constexpr double most_air = 0.33;
 /// Likewise behind a relay whose free time would hold fewer of its longest commands. It comes in pieces, which must
 /// also meet its neighbours'.
 constexpr double free_slots = 6;
-constexpr double least_headroom = 0.25;
+constexpr double least_relay_headroom = 0.25;
 /// Over the noise: a rival that drowns half of the frames of a usual link.
 constexpr float drowning_db = 11;
 constexpr float drowning_deviation_db = 6;
@@ -213,7 +213,7 @@ double TreeSearch::strain(RadioIndex radio, double more_busy) const {
         }
         busy += vertex.kept_for_commands;
         // From 70% on, a relay's appointments stop fitting between each other.
-        return busy_relay_cost * (square(square(busy)) + 6 * square(std::max(busy - 0.7, 0.0)));
+        return tree_busy_relay_cost * (square(square(busy)) + 6 * square(std::max(busy - 0.7, 0.0)));
     };
     return cost(vertex.busy + more_busy) - cost(vertex.busy);
 }
@@ -406,7 +406,7 @@ void TreeSearch::cut_headroom() {
         return air[radio] <= most_air && vertices_[radio].busy <= vertices_[radio].most_busy_for_bursts;
     };
     for (const RadioIndex device : draft_.model.all()) {
-        if (vertices_[device].up == nullptr || vertices_[device].headroom < least_headroom) continue;
+        if (vertices_[device].up == nullptr || vertices_[device].headroom < least_relay_headroom) continue;
         RadioIndex relay = device;
         while (vertices_[relay].up != nullptr && has_room(relay)) relay = vertices_[relay].up->to;
         const Load& own = draft_.demand.loads[device];
@@ -461,10 +461,10 @@ void TreeSearch::run() {
     for (const RadioIndex radio : draft_.model.all()) {
         if (vertices_[radio].up != nullptr) devices.push_back(radio);
     }
-    for (int pass = 0; pass < passes; ++pass) {
+    for (int pass = 0; pass < tree_passes; ++pass) {
         if (pass > 0 && pass % passes_per_routing == 0) keep_time_for_commands();
         // The last fifth of the passes only go downhill.
-        const double temperature = first_temperature * std::max(1 - pass / (0.8 * passes), 0.0);
+        const double temperature = first_temperature * std::max(1 - pass / (0.8 * tree_passes), 0.0);
         for (std::size_t left = devices.size(); left > 0; --left) {
             std::swap(devices[left - 1], devices[draft_.random.below(static_cast<std::uint32_t>(left))]);
             const RadioIndex device = devices[left - 1];

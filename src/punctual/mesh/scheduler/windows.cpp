@@ -22,7 +22,7 @@ constexpr float late_in_gap_cost = 0.4F;
 /// For being too close to another to serve as its retry.
 constexpr float overlap_cost = 1;
 /// For each cycle that a reading in a hurry then waits on its way.
-constexpr float waiting_cost = 0.13F;
+constexpr float onward_waiting_cost = 0.13F;
 constexpr float pre_empting_cost = 0.7F;
 /// For a window for overflow that has no room at all, against one that takes a full frame.
 constexpr float short_window_cost = 0.3F;
@@ -65,7 +65,8 @@ public:
             const int slot = sizes_.window_slot(link.needs.largest_bits, Direction::up);
             const auto haste = static_cast<float>(turns_for(link.needs.deadline, sizes_));
             for (int start = 0; start < cycle_ticks; ++start)
-                waiting_[start] = haste * waiting_cost * draft.ticks_to_gateway(link.to, start + slot) / cycle_ticks;
+                waiting_[start] =
+                    haste * onward_waiting_cost * draft.ticks_to_gateway(link.to, start + slot) / cycle_ticks;
             draft.work.add(draft.radios[link.to].depth + 1, 10us);
         }
     }
