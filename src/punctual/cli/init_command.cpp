@@ -59,7 +59,7 @@ flows = ["PT-101.PV", "PT-102.PV"]
 type = "power_off"
 at_s = 45
 for_s = 5
-example_devices = ["GW-2"]
+devices = ["GW-2"]
 )";
 
 constexpr std::array<std::pair<std::string_view, std::string_view>, 4> starter_files{{{"plant.toml", settings},
