@@ -178,7 +178,7 @@ void ReadingFlow::on_replaced() {
     if (next_) {
         // The nearest block that leaves room for a whole budget. Each further one would stand for an unheard restart.
         const Serial block = (*next_ + static_cast<Serial>(budget())) / serial_block + 1;
-        skip_to(block * serial_block, {around().now, around().now});
+        skip_to(block * serial_block, {.sent = {around().now, around().now}});
     }
     Flow::on_replaced();
     succession_.on_replaced();
@@ -198,7 +198,7 @@ void ReadingFlow::settle(Lookout& lookout) {
             waiting_.erase(waiting_.begin());
         } else if (first_offered_ && is_settled(*first_offered_, lookout)) {
             if (!next_ || first_offered_->next_serial >= *next_) {
-                skip_to(first_offered_->next_serial, {first_offered_->sent_after, first_offered_->came});
+                skip_to(first_offered_->next_serial, {.sent = {first_offered_->sent_after, first_offered_->came}});
                 advance(first_offered_->next_serial, first_offered_->sent_after);
             }
             first_offered_ = std::exchange(last_offered_, std::nullopt);
@@ -300,9 +300,10 @@ void ReadingFlow::hand_over(const Arrival& arrival) {
     const Instant expires = arrival.sent_after + spec().deadline - drift_over(spec().deadline);
     // One that looks late may owe all its age to a hop's doubt about a clock.
     const Duration error = now > expires ? arrival.uncertainty : usual_error(arrival, spec()) / overstated_rounding;
-    const Between sent{arrival.sent_after, arrival.sent_after + error};
+    const Between likely{arrival.sent_after, arrival.sent_after + error};
+    const Between sent{arrival.sent_after, arrival.sent_after + arrival.uncertainty};
     watch_gap(arrival);
-    skip_to(arrival.serial, sent, Witness::reading);
+    skip_to(arrival.serial, {.sent = sent, .likely_by = likely.latest, .is_next_reading = true});
     const bool keeps_period = arrival.sent_after < pace().expected(1) + spec().period / 2;
     last_arrived_ = arrival.sent_after;
     succession_.record().on_sent(arrival.serial, arrival.sent_after);
@@ -315,7 +316,7 @@ void ReadingFlow::hand_over(const Arrival& arrival) {
     if (now > expires || (!is_open() && latest_sampling(arrival, spec(), hops) > admission().since())) {
         around().drops.on_drop(arrival.flow, DropReason::late_at_handover);
         advance(arrival.serial, arrival.sent_after);
-        skip_to(arrival.serial + 1, sent);
+        skip_to(arrival.serial + 1, {.sent = sent, .likely_by = likely.latest});
         advance(arrival.serial + 1, arrival.sent_after);
         return;
     }
@@ -326,12 +327,12 @@ void ReadingFlow::hand_over(const Arrival& arrival) {
     first_unmet_ = {arrival.serial + 1, arrival.sent_after + pace().present(),
                     keeps_period ? arrival.sent_after + spec().period : never};
     count_on_time(arrival.sent_after, delay);
-    if (admission().admitted()) silence().add_on_time(sent, spec());
+    if (admission().admitted()) silence().add_on_time(likely, spec());
     const bool promised = sent.latest >= admission().admitted_from() && sent.earliest <= admission().admitted_until();
     queued_.on_handed_over(arrival.serial, promised);
     around().notices.emplace_back(
         DueReading{{arrival.flow, arrival.serial, arrival.payload, now, arrival.sent_after, arrival.uncertainty,
-                    around().own_time_of_day(arrival.sent_after), expires, sent.latest, promised}});
+                    around().own_time_of_day(arrival.sent_after), expires, likely.latest, promised}});
 }
 
 void ReadingFlow::on_withheld(const Reading& reading) {
@@ -342,15 +343,15 @@ void ReadingFlow::on_withheld(const Reading& reading) {
     if (admission().admitted() && reading.promised) silence().take_back({reading.sent_after, reading.sent_by});
 }
 
-void ReadingFlow::skip_to(Serial serial, Between witness, Witness kind) {
+void ReadingFlow::skip_to(Serial serial, const Witness& witness) {
     if (!next_ || serial <= *next_) return;
-    const Duration span = std::max(witness.latest - settled_until_, 0us);
+    const Duration span = std::max(witness.sent.latest - settled_until_, 0us);
     const Duration proven_pace = pace().proven(lease().heard());
     const bool restarted = serial / serial_block != (*next_ - 1) / serial_block;
     // The most that were lost in a time that ends by the witness. An alarm's first may follow the one before at once,
     // and so may a new life's.
     const auto most_lost = [&](Instant from, Instant until, Duration spacing) -> std::int64_t {
-        until = std::min(until, witness.latest - (kind == Witness::reading ? spacing : 0us));
+        until = std::min(until, witness.sent.latest - (witness.is_next_reading ? spacing : 0us));
         // A time that begins with a reading has that to spare.
         const int at_once = (may_burst(spec()) ? 1 : 0) + (restarted && from != last_arrived_ ? 1 : 0);
         return at_once + (until < from ? 0 : (until - from) / spacing + 1);
@@ -366,13 +367,13 @@ void ReadingFlow::skip_to(Serial serial, Between witness, Witness kind) {
     const bool too_fast = (at_least - 1) * proven_pace > span;
     const Duration closest = too_fast ? std::max(span / (at_least + 1), 1us) : proven_pace;
     // Its own word of that was lost with them.
-    if (at_least > 2 && span / (at_least - 2) < spec().min_period) told_of_gap(witness.earliest, closest);
+    if (at_least > 2 && span / (at_least - 2) < spec().min_period) told_of_gap(witness.sent.earliest, closest);
     const Instant from = std::max(settled_until_, admission().admitted_from());
-    const Instant until = std::min(witness.latest, admission().admitted_until());
+    const Instant until = std::min(witness.sent.latest, admission().admitted_until());
     MissedReadings::Run run{.from = *next_, .ended = until};
     run.count = until < from ? 0 : std::min(at_most, most_lost(from, until, closest));
     // Otherwise serials say how many were lost, and all of them were promised.
-    if (run.count > 0 && (restarted || until < witness.latest || from > settled_until_)) {
+    if (run.count > 0 && (restarted || until < witness.sent.latest || from > settled_until_)) {
         run.exposure = exposure_until(until, closest);
         run.exposure->end_before(serial);
         succession_.record().leave_out_later_life(*run.exposure, until);
@@ -381,7 +382,7 @@ void ReadingFlow::skip_to(Serial serial, Between witness, Witness kind) {
     const std::int64_t promised = run.count;
 
     const auto estimate = [&](std::int64_t nth) {
-        return std::max(settled_until_, std::min(pace().expected(nth), witness.earliest));
+        return std::max(settled_until_, std::min(pace().expected(nth), witness.sent.earliest));
     };
     const Instant last = estimate(at_most);
     if (at_most > 0) succession_.on_lost(*next_, serial, at_most);
@@ -395,7 +396,8 @@ void ReadingFlow::skip_to(Serial serial, Between witness, Witness kind) {
     count_missed({settled_until_, at_least - after_mark, promised, last});
     if (promised > 0) succession_.on_missed(run, serial - static_cast<Serial>(after_mark));
     if (after_mark > 0) count_missed({settled_until_, after_mark, 0, last});
-    if (admission().admitted()) silence().add_lost(std::min(promised, window_messages), {from, until});
+    if (admission().admitted())
+        silence().add_lost(std::min(promised, window_messages), {from, std::max(from, witness.likely_by)});
 }
 
 Exposure ReadingFlow::exposure_until(Instant end, Duration closest) const {

@@ -40,7 +40,14 @@ private:
         Instant came;
     };
 
-    enum class Witness : std::uint8_t { reading, other };
+    /// News that shows earlier readings to be lost.
+    struct Witness {
+        /// When it was sent, for certain. The budget goes by this, since a slow wire makes news seem older than it is.
+        Between sent;
+        /// The latest that it was probably sent. That is enough to compare the times of readings with each other.
+        Instant likely_by = sent.latest;
+        bool is_next_reading = false;
+    };
 
     void watch_gap(const Arrival& arrival);
     void note_exit(const Account& account);
@@ -119,7 +126,7 @@ private:
     bool ends_waiting(Lookout& lookout) const;
     void hand_over(const Arrival& arrival);
     /// Gives up the readings below `serial`, which were sent before the `witness` of their loss.
-    void skip_to(Serial serial, Between witness, Witness kind = Witness::other);
+    void skip_to(Serial serial, const Witness& witness);
     void advance(Serial next, Instant sent_after);
 
     Instant not_before_;
