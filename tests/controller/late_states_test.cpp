@@ -130,15 +130,38 @@ TEST_P(SlowerSensor, ThatLosesOneIsNotMarked) {
     EXPECT_THAT(seat.marks(level), testing::IsEmpty());
 }
 
-TEST_F(LateStates, KnownIssueAFlowStaysPendingAfterABlackoutUntilASensorReports) {
-    Seat& before = add({valve});
-    admit(before, valve);
-    before.running = false;
+/// No sensor is heard, so no gateway can tell for how long the plant has run.
+struct UnheardSensor : LateStates {
+    void set_earlier_starts(std::uint64_t starts) {
+        for (FakeGateway& gateway : gateways) gateway.mark = wire::StoreMark{.start = starts};
+    }
+    double seconds_to_decide(const Seat& seat) {
+        return to_seconds(time_to_change(seat, level, 1s, [](int) {}));
+    }
+};
+
+TEST_F(UnheardSensor, IsGivenTimeForTheMeshToFormAtThePlantsFirstStart) {
+    set_earlier_starts(0);
+    const Seat& seat = add({level});
+    EXPECT_NEAR(seconds_to_decide(seat), 45, 1);
+    EXPECT_THAT(seat.controller.status(level).reason, testing::Not(testing::HasSubstr("forming")));
+}
+
+TEST_F(UnheardSensor, IsRefusedWithinTenSecondsAfterABlackoutOfAllGateways) {
+    set_earlier_starts(1);
+    const Seat& seat = add({level});
+    EXPECT_LE(seconds_to_decide(seat), 10);
+    EXPECT_EQ(seat.statuses.back().cause, Cause::never_heard);
+    EXPECT_THAT(seat.statuses.back().reason, testing::HasSubstr("forming"));
+    run_for(40s);
+    EXPECT_THAT(seat.statuses.back().reason, testing::Not(testing::HasSubstr("forming")));
+}
+
+TEST_F(UnheardSensor, IsRefusedWithinTenSecondsDuringTheBlackout) {
     for (FakeGateway& gateway : gateways) gateway.running = false;
-    run_for(5s);
-    for (FakeGateway& gateway : gateways) gateway.running = true;
-    const Duration took = time_to_change(add({valve, level}), level, 1s, [](int) {});
-    expect_known_issue(to_seconds(took), {.right = Le(10), .at_worst = Le(46)});
+    const Seat& seat = add({level});
+    EXPECT_LE(seconds_to_decide(seat), 10);
+    EXPECT_EQ(seat.controller.status(level).cause, Cause::no_gateway);
 }
 
 TEST_F(LateStates, ReadingsThatSuddenlyTakeMostOfALongDeadlineAreNotTakenForLost) {

@@ -8,8 +8,7 @@
 namespace punctual::control {
 namespace {
 
-// The promises are 60 s after a cold start and 10 s after opening.
-constexpr Duration decision_after_start = 45s;
+// The promise is 10 s after opening, or 60 s after the cold start.
 constexpr Duration decision_after_opening = 9s;
 // A flow that was shed reports only every 6 s.
 constexpr Duration shed_silence = 15s;
@@ -152,7 +151,7 @@ Instant Flow::review() {
 void Flow::judge(Lookout& lookout) {
     // A controller that did not run could tell its application nothing, but the lease ran out all the same.
     const Instant lapsed = around_.thawing ? lease_.end() : around_.now;
-    admission_.decide_by(std::max(around_.cold_start + decision_after_start, opened_ + decision_after_opening));
+    admission_.decide_by(decision_due());
     if (forced_) {
         silence_.clear();
         if (admission_.admitted() || !admission_.judge(lookout, find_trouble(lookout), lapsed)) return;
@@ -174,6 +173,14 @@ void Flow::judge(Lookout& lookout) {
             on_admitted();
         }
     }
+}
+
+Instant Flow::decision_due() const {
+    const Instant due = opened_ + decision_after_opening;
+    // Nothing tells a later cold start from a blackout of the gateways, so only the plant's first gets more time.
+    const bool first_start = around_.now >= due && around_.gateway_trouble != Cause::no_gateway &&
+                             !around_.gateways.witness().knows_of_restart();
+    return first_start ? std::max(due, around_.cold_start + time_to_form) : due;
 }
 
 Cause Flow::find_trouble(Lookout& lookout) {

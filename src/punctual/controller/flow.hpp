@@ -168,6 +168,8 @@ protected:
 
 private:
     void judge(Lookout& lookout);
+    /// When the flow is refused if it is still pending.
+    [[nodiscard]] Instant decision_due() const;
     Cause find_trouble(Lookout& lookout);
     Cause own_trouble(Lookout& lookout);
     /// Holds admission back until a majority has synced a checkpoint with this flow's escrow.

@@ -113,6 +113,8 @@ Diagnosis diagnose(const Symptom& symptom, const FlowSpec& spec, const Surroundi
          {std::pair(slow_disk, Suspect::Kind::disk_was_slow), std::pair(path_too_slow, Suspect::Kind::wire_was_slow)}) {
         if (const auto gateway = earlier_fault(before, fault, kind)) found.suspects.push_back({kind, *gateway});
     }
+    if ((cause == never_heard || cause == no_route) && around.now < around.cold_start + time_to_form)
+        found.suspects.push_back({Suspect::Kind::mesh_forming});
     if (cause == device_silent) {
         found.silent = around.roster.first_silent(around.now, spec.device, around.gateways);
         if (const auto repeater = around.roster.doubtful_repeater(around.now, *found.silent))

@@ -7,6 +7,9 @@
 
 namespace punctual::control {
 
+/// For this long after the gateways have all been off, a device may be unheard only because the mesh is forming.
+inline constexpr Duration time_to_form = 45s;
+
 /// A flow that is degraded or refused.
 struct Symptom {
     Cause cause = Cause::none;        ///< The rule that fired.
@@ -26,7 +29,8 @@ struct GatewayFault {
 /// Something that may lie behind a mark, though nothing shows that it does.
 struct Suspect {
     enum class Kind : std::uint8_t {
-        former_gateway_out,  ///< It was carrying the device when it went, and the mark followed.
+        former_gateway_out,  ///< This gateway was carrying the device when it went, and the mark followed.
+        mesh_forming,        ///< The gateways have just started.
         gateway_out,
         gateway_was_out,
         disk_was_slow,

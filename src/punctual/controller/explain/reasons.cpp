@@ -182,6 +182,8 @@ std::string reason(const GatewayFault& fault, const FlowSpec& spec, const Surrou
 std::string suspicion(const Suspect& suspect, const Surroundings& around) {
     const std::string name = around.roster.name(suspect.device);
     switch (suspect.kind) {
+        case Suspect::Kind::mesh_forming:
+            return "the gateways have just started, and the mesh is still forming";
         case Suspect::Kind::former_gateway_out:
             return fmt::format("gateway {}, which it was using, is out of service", name);
         case Suspect::Kind::gateway_out:

@@ -19,6 +19,11 @@ void StoreWitness::on_pulse(Address gateway, const wire::Pulse& pulse) {
     }
 }
 
+bool StoreWitness::knows_of_restart() const {
+    const auto has_restarted = [](const auto& entry) { return entry.second.mark.start > 0; };
+    return std::ranges::any_of(marks_, has_restarted) || std::ranges::any_of(second_hand_, has_restarted);
+}
+
 void StoreWitness::testify(wire::Hello& hello) const {
     for (const auto* marks : {&marks_, &second_hand_}) {
         for (const auto& [address, dated] : *marks) hello.marks.push_back(dated.mark);

@@ -19,6 +19,8 @@ public:
     [[nodiscard]] wire::StoresSeen seen() const;
     /// Whether a gateway has given this run a mark. Those of a drill give none.
     [[nodiscard]] bool knows_real_plant() const { return !marks_.empty(); }
+    /// Whether a gateway is known to have started more than once on its disk.
+    [[nodiscard]] bool knows_of_restart() const;
 
 private:
     wire::StoresSeen earlier_;  ///< Its marks go as their gateways check them.
