@@ -160,6 +160,39 @@ TEST_F(Marks, KnownIssueALossOfAThirdThatNoHopSeesIsMarkedLate) {
     expect_known_issue(took, {.right = testing::Le(2s), .at_worst = testing::Le(4s)});
 }
 
+/// A sensor at 20 Hz loses a third of its readings over 2 s, most of them in one run.
+struct OneLongRunAndALightLoss : Marks {
+    const Seat& start() {
+        spec.period = 50ms;
+        const Seat& started = add({pressure});
+        readings(1000);
+        return started;
+    }
+    Duration time_to_mark() {
+        EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+        const Instant first_miss = now;
+        readings(11, std::nullopt);
+        repeat(200, spec.period, [&](int i) { sample(pressure, i % 8 == 7 ? std::nullopt : std::optional(10ms)); });
+        return (seat.marks(pressure).empty() ? now : seat.marks(pressure).front().since) - first_miss;
+    }
+
+    const Seat& seat = start();
+};
+
+TEST_F(OneLongRunAndALightLoss, IsMarkedWithinTwoSeconds) { EXPECT_LE(to_ms(time_to_mark()), 2000); }
+
+TEST_F(OneLongRunAndALightLoss, IsMarkedWithinTwoSecondsWhileAGatewayFailsOver) {
+    gateways[2].running = false;
+    EXPECT_LE(to_ms(time_to_mark()), 2000);
+}
+
+TEST_F(OneLongRunAndALightLoss, TheRunAloneIsNoMark) {
+    gateways[2].running = false;
+    readings(11, std::nullopt);
+    readings(200);
+    EXPECT_THAT(seat.marks(pressure), testing::IsEmpty());
+}
+
 /// Four outages of 3 s, each as soon as the flow is admitted, then 20 s of calm and a fifth.
 struct FiveOutages : Marks {
     FiveOutages() {

@@ -42,18 +42,19 @@ TEST(MissTest, KeepsItsRateOfFalseAlarmsAtTheWorstLossThatQAllows) {
         EXPECT_GE(messages_to_fail(q, 1 - q, 5'000'000), MissTest::messages_per_false_alarm) << q;
 }
 
-TEST(MissTest, KnownIssueOneLongRunAndThenALightLossTakesOverTwoSeconds) {
-    MissTest test(0.95);
-    const auto lose_one_in = [&](int every, int messages) {
-        for (int nth = 1; nth <= messages; ++nth) nth % every == 0 ? test.missed(Instant{}, 1) : test.on_time();
+TEST(MissTest, OneLongRunCountsInFullOnlyIfAnotherMissSoonFollows) {
+    const auto fails_with_a_miss_after = [](int on_time) {
+        MissTest test(0.95);
+        test.missed(Instant{}, 11);
+        EXPECT_FALSE(test.failed());
+        for (int i = 0; i < on_time; ++i) test.on_time();
+        const std::int64_t foreseen = test.misses_to_fail();
+        test.missed(Instant{}, 1);
+        EXPECT_EQ(test.failed(), foreseen == 1);
+        return test.failed();
     };
-    // Of the 40 readings of 2 s, 14 miss.
-    test.missed(Instant{}, 11);
-    lose_one_in(8, 29);
-    const bool failed_in_time = test.failed();
-    lose_one_in(4, 40);
-    ASSERT_TRUE(test.failed());
-    expect_known_issue(failed_in_time, {.right = testing::IsTrue(), .at_worst = testing::IsFalse()});
+    EXPECT_TRUE(fails_with_a_miss_after(7));
+    EXPECT_FALSE(fails_with_a_miss_after(30));
 }
 
 TEST(MissTest, FindsTheLossOfAQuarterSoon) {

@@ -353,19 +353,14 @@ TEST_F(Status, EachRelapseLengthensTheTrialAndAPromiseThatPaysItsWayEndsThat) {
     EXPECT_LE(seconds_out(), 3);
 }
 
-TEST_F(Status, OnlyTheMissesOfAFailoverItselfAreKeptFromTheTest) {
+TEST_F(Status, ScatteredMissesFailTheTestEvenWhileAGatewayFailsOver) {
     admit(seat, pressure);
-    const auto bad_second = [&] {
-        repeat(20, 50ms, [&](int i) { sample(pressure, i % 2 == 0 ? std::nullopt : std::optional(10ms)); });
-        run_clean(40, 50ms);
-    };
     run_clean(600, 50ms);
     gateways[2].running = false;
-    bad_second();
-    EXPECT_TRUE(seat.marks(pressure).empty());
-    gateways[1].running = false;
-    bad_second();
-    EXPECT_EQ(seat.marks(pressure).size(), 1);
+    repeat(20, 50ms, [&](int i) { sample(pressure, i % 2 == 0 ? std::nullopt : std::optional(10ms)); });
+    run_clean(20, 50ms);
+    ASSERT_EQ(seat.marks(pressure).size(), 1);
+    EXPECT_EQ(seat.marks(pressure).front().cause, Cause::missing);
 }
 
 TEST_F(Status, AFlowServesItsTrialWhileAHopStillWarns) {

@@ -257,9 +257,7 @@ Cause Flow::own_trouble(Lookout& lookout) {
         WiredDelays::TooSlow::neither)
         return Cause::missing;
     const bool admitted = admission_.admitted();
-    // What a gateway takes with it says nothing of the path that is left. It still costs budget and balance.
     const bool failing_over = admitted && around_.gateways.failing_over(around_.now);
-    if (failing_over) test_.restart();
     const Cause verdict = path_.trouble(lookout, spec_.direction, admitted, failing_over);
     if (verdict == Cause::no_route && admission_.state() == FlowState::pending) warnings_.await_path(around_.now);
     if (admitted && is_forecast(verdict) && pace_.last() > timing::telling_pace && path_.has_leapt()) path_.believe();

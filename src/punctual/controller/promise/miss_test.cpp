@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace punctual::control {
 namespace {
@@ -27,19 +28,23 @@ MissTest::MissTest(double q) {
 void MissTest::on_time() {
     run_ = 0;
     score_ = std::max(0.0, score_ + on_time_weight_);
+    if (score_ == 0) set_aside_ = 0;
     failed_ = failed_ && score_ > passing_share * threshold();
 }
 
 void MissTest::missed(Instant sent, std::int64_t misses) {
     if (score_ == 0) since_ = sent;
-    score_ += miss_weight_ * static_cast<double>(std::clamp<std::int64_t>(counted_of_run_ - run_, 0, misses));
+    const std::int64_t of_last_run = run_ == 0 ? std::exchange(set_aside_, 0) : 0;
+    const std::int64_t counted = std::clamp<std::int64_t>(counted_of_run_ - run_, 0, misses);
+    score_ += miss_weight_ * static_cast<double>(of_last_run + counted);
+    set_aside_ += misses - counted;
     run_ += misses;
     failed_ = failed_ || score_ >= threshold();
 }
 
 void MissTest::restart() {
     score_ = 0;
-    run_ = 0;
+    run_ = set_aside_ = 0;
     failed_ = false;
 }
 
@@ -50,7 +55,8 @@ bool MissTest::stands(Lookout& lookout, Duration pace, Duration early) const {
 }
 
 std::int64_t MissTest::misses_to_fail() const {
-    return failed_ ? 1 : static_cast<std::int64_t>(std::ceil((threshold() - score_) / miss_weight_));
+    const auto short_by = static_cast<std::int64_t>(std::ceil((threshold() - score_) / miss_weight_));
+    return failed_ ? 1 : std::max<std::int64_t>(1, short_by - (run_ == 0 ? set_aside_ : 0));
 }
 
 }  // namespace punctual::control

@@ -28,15 +28,16 @@ public:
     [[nodiscard]] bool failed() const { return failed_; }
     /// Whether it has failed, and messages at this pace can no longer undo that before the mark is due.
     bool stands(Lookout& lookout, Duration pace, Duration early) const;
-    /// It holds more than one miss's worth: too little to fail on, unless something else agrees.
+    /// The score holds more than one miss's worth: too little to fail on, unless something else agrees.
     [[nodiscard]] bool suspect() const { return score_ > miss_weight_; }
 
 private:
     double miss_weight_ = 1;
     double on_time_weight_ = 0;
-    /// One run never fails it. That is a fade or a failover, which says nothing of the path before or after it, and
-    /// which the lease and the budget deal with.
+    /// One run alone never fails the test. That is a fade or a failover, which the lease and the budget deal with.
     std::int64_t counted_of_run_ = 1;
+    /// The rest of the last run. It counts too if another miss follows before the score is back at zero.
+    std::int64_t set_aside_ = 0;
     double score_ = 0;
     Instant since_;  ///< The first miss of that score.
     std::int64_t run_ = 0;
