@@ -18,7 +18,7 @@ All but the first two come from reading.
 
 - When every gateway is restored, a device that was revoked since is served again until the next `apply` (seen once).
 - A label that is too long is now cut otherwise than in 0.3.0 if the cut falls inside a letter (seen once). Devices' old files may then count as outdated.
-- A slow wire dates readings too early, so losses just after an admission may go uncharged (`ReadingFlow::skip_to`).
+- A slow wire dates readings too early, so losses just after an admission may go uncharged (`ReadingFlow::skip_to`). [It was so, and is fixed](bugs/slow-wire-left-losses-uncharged.md).
 - A gateway that hears late of a replaced transmitter could pass on the old one's serials, and shut the new one out.
 - `ValveFlow::settle` looks only at the oldest command, so one with an earlier `issued` may end after D + 1 s.
 - A gateway at its size limit that has inherited a small peer's horizon may decline rows, which then stay on one disk.

@@ -44,7 +44,7 @@ Let *open* be the most promised messages that can have been sent and not yet cou
    is the readings that it can have sent since the last news, at its fastest rate. That grows with time alone, so the controller knows the instant at
    which the sum would pass B, and sets a timer to mark it just before.
 2. **Counting never lowers the sum below the truth.** A message leaves open when it is on time, or when it enters spent. Serials say how many readings were lost. Where
-   nothing says when they were sent, as many are taken to be promised as could have been, and each counts as the newest, so none leaves the window early.
+   nothing says when they were sent, as many are taken to be promised as could have been, and each counts as the newest, so none leaves the window early. That goes by the latest time at which the next reading can have been sent, with all doubt about clocks and wires.
 3. **A flow is readmitted only when all of its last promise is counted,** and a mark does not reset spent.
 
 Take any 2,000 consecutive messages, and the last promised one among them that missed. The flow was admitted when that one was sent. Each of the
@@ -162,8 +162,9 @@ While it has no valve, a standby also takes in the account of any controller tha
 The test on misses is Page's CUSUM, of the rate 1 - q against a quarter. At q = 0.95 a miss adds 1.61 to its score, a message on time takes 0.24 off, and
 it fails at ln 2,000 = 7.6. That is five misses close together, or three at q = 0.99. **If messages miss independently at 1 - q or less, it fails at most once
 in 2,000 messages on average.** A score that falls back to 60% of that within 2 s of its first miss was a bad moment, and marks nothing: the mark comes
-as soon as the flow's pace rules that out. One run of misses counts for at most one less than that, since it is a fade or a failover, which the lease and the budget deal with.
-The test rests for 1.25 s after a gateway is lost, unless another was in the 5 s before. A router's `weak_link` must then last as long as a bound over D must.
+as soon as the flow's pace rules that out. One run of misses counts at first for at most one less than that, since it is a fade or a failover, which the lease and the budget deal with.
+The rest of it counts if another miss follows before the score is back at zero, which is within 27 messages at q = 0.95. The score is never above Page's, so his rate of false alarms holds.
+For 1.25 s after a gateway is lost, unless another was in the 5 s before, a router's `weak_link` must last as long as a bound over D must.
 A command counts early once its receipt is D + 0.5 s late and the last seven have none. So does a reading that is overdue while its gateway is lost, if 2 s of silence would cost a quarter of its budget.
 
 A slow flow has too few messages for any such test, so three more things count as evidence.

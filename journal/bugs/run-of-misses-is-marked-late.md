@@ -1,8 +1,19 @@
-# A heavy loss that is mostly one run is marked late (open)
+# A heavy loss that is mostly one run was marked late
 
 **Found by** a model that read the records of [the check from outside](../check-after-the-fixes.md).
 
 **Shows:** nine sensors at 20 Hz lost 27 to 65% over 2 s, during faults of gateways, and were marked 2.2 to 6.3 s after their first miss. No rule of the audit broke.
-**Cause, from reading:** `MissTest` counts only the start of one run, so that a failover marks no sound path, and `Flow` restarts it while gateways fail over. The later losses alone must then fail it.
-**Not attempted.** To count whole runs would mark more flows at each failover, and has to be measured on `herd`.
-**Test:** `MissTest.KnownIssueOneLongRunAndThenALightLossTakesOverTwoSeconds` shows the first half of that cause.
+
+**Cause:** `MissTest` counted only the start of one run, so that a failover marks no sound path, and `Flow` restarted it while gateways failed over. The later losses alone had to fail it. On the bench, a run of 11 and then one loss in eight was not marked in 10 s.
+
+**Fix:** the rest of a run counts once another miss follows it, before the score is back at zero. The test is not restarted in a failover. One run alone still marks nothing.
+
+**Not chosen:** Page's test as it is. After a run of 40, its score needs 270 messages to fall, and any one miss in those would mark the flow.
+
+| `plants/pilot`, five seeds | before | after |
+|---|---|---|
+| `herd`: of the dead gateway's 85 flows, admitted 5 s later | 82 | 79 |
+| of its 65 with another feasible path | 65 | 65 |
+| `crash-in-alarm`: of 127 | 127 | 127 |
+
+**Tests:** `OneLongRunAndALightLoss` shows the mark itself, with and without a failover. `Status.OnlyTheMissesOfAFailoverItselfAreKeptFromTheTest` asserted the excuse, so a test of the mark replaced it, which another model checked.
