@@ -8,7 +8,9 @@ class CommandLine(ProgramTest):
     def test_every_command_has_help(self) -> None:
         commands = re.findall(r"^  (\w[\w-]*) ", self.punctual("--help").partition("Subcommands:")[2], re.MULTILINE)
         self.assertIn("init", commands)
-        for command in commands:
+        hidden = {"swarm", "stored"}
+        self.assertEqual(hidden & set(commands), set())
+        for command in *commands, *hidden:
             self.assertRegex(self.punctual(command, "--help"), f"Usage: punctual {command}")
 
     def test_mistakes_in_arguments_are_bad_input(self) -> None:

@@ -14,6 +14,7 @@ namespace {
 class StoredCommand final : public Command {
 public:
     void declare(Arguments& arguments) override {
+        arguments.hide();
         arguments.add("FOLDER", folder_, "The gateway's folder").required();
         arguments.add("--disk", disk_, "Its store, if that is not in FOLDER/disk").called("DIR");
         arguments.footer("The output is a record's stored/GATEWAY.csv, for a gateway that ran on another machine.");

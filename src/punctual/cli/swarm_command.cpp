@@ -17,6 +17,7 @@ namespace {
 class SwarmCommand final : public Command {
 public:
     void declare(Arguments& arguments) override {
+        arguments.hide();
         arguments.add("--from", from_, "The first seed").called("N");
         arguments.add("--count", count_, "How many seeds to run").between(1, 1e9).called("N");
         arguments.add("--jobs", jobs_, "How many to run at once").between(1, 1024).called("N");
