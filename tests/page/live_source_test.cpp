@@ -104,6 +104,18 @@ TEST(LiveSource, ShowsMissesAtTheTimeOfTheOutageAndNotOfItsEnd) {
     EXPECT_THAT(missed, testing::Each(testing::Le(5)));
 }
 
+TEST(LiveSource, LeavesMissesAndBudgetBlankUntilReadingsShowWhatAnOutageCost) {
+    WatchedOutage page({0, 1, 2});
+    const auto flow_at = [&](int step) { return json::parse(moment_document(page.live->source(), step))["flows"][0]; };
+    page.watch_until(48s);
+    EXPECT_EQ(flow_at(38)["missed"], 0);
+    EXPECT_EQ(flow_at(38)["budget_left"], 200);
+    EXPECT_EQ(flow_at(46)["missed"], nullptr);
+    EXPECT_EQ(flow_at(46)["budget_left"], nullptr);
+    page.watch_until(80s);
+    EXPECT_GT(flow_at(46)["missed"], 10);
+}
+
 TEST(LiveSource, ATimeThatItDidNotSeeIsShownAsNotKnown) {
     WatchedOutage page({2});
     const auto note_running = [&] { page.observer.act([&](ControlPort&) { page.live->note_running(); }); };

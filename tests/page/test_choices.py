@@ -71,6 +71,18 @@ class Choices(PageTest):
         self.wait_for_text("#clock", "The link's moment is no longer kept")
         self.assertFalse(self.in_the_past())
 
+    def test_the_warning_of_a_dead_server_stays_in_sight_on_a_small_screen(self) -> None:
+        self.addCleanup(self.browser.set_window_size, 1400, 1000)
+        self.browser.set_window_size(1024, 768)
+        self.open_live()
+        self.browser.execute_script("document.getElementById('table-panel').scrollIntoView()")
+        self.server.terminate()
+        self.wait_for_text("#clock", "Last heard")
+        top, scrolled = self.browser.execute_script(
+            "return [document.getElementById('trouble').getBoundingClientRect().top, scrollY]")
+        self.assertGreater(scrolled, 200)
+        self.assertGreaterEqual(top, 0)
+
     def test_a_link_scrolls_to_its_flow(self) -> None:
         subprocess.run([PUNCTUAL, "sim", PILOT, "--record", self.folder / "record"], capture_output=True, check=True)
         last = (PILOT / "flows.csv").read_text().splitlines()[-1].partition(",")[0]

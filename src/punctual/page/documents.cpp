@@ -12,6 +12,7 @@
 #include "punctual/report/cause_titles.hpp"
 #include "punctual/report/flow_case.hpp"
 #include "punctual/report/summary.hpp"
+#include "punctual/values/quality.hpp"
 
 namespace punctual::page {
 namespace {
@@ -124,6 +125,18 @@ Recent recent_of(const Source& source, std::size_t flow, Step step) {
     if (source.started && spec.direction == Direction::down && commanded)
         found.per_second = 1 / to_seconds(spec.period);
     return found;
+}
+
+/// A live page learns of a sensor's misses only from its next reading, and of a valve's not at all.
+bool knows_misses(const Source& source, std::size_t flow, Step step) {
+    if (!source.started) return true;
+    const Board& board = source.board;
+    const FlowSpec& spec = board.listing(flow, step).entry.spec;
+    const Step not_overdue = std::max(board.first_step(), step - 1 - stale_after(spec) / board.step_length());
+    for (Step each = board.last_step(); spec.direction == Direction::up && each >= not_overdue; --each) {
+        if (board.slot(flow, each).on_time > 0) return true;
+    }
+    return false;
 }
 
 Json until_json(const Spell* spell) {
@@ -268,13 +281,17 @@ std::string moment_document(const Source& source, std::optional<Step> wanted) {
         } else {
             loads.add(listing.entry.spec.device, path.hops, lately.per_second);
         }
+        const bool has_misses = knows_misses(source, i, step);
+        // The budget has yet to be charged for a silence that has got the flow marked.
+        const bool has_budget = !source.started || !state.is_mark() || has_misses ||
+                                (is_valve && state.cause != "no_gateway" && state.cause != "no_controller");
         flows.push_back({{"state", state.state_text},
                          {"reason", state.reason},
                          {"hops", routes.hops(listing.entry.spec).value_or(path.hops)},
                          {"bound_ms", tenths(path.bound_ms)},
-                         {"budget_left", path.budget_left},
+                         {"budget_left", has_budget ? Json(path.budget_left) : Json()},
                          {"longest_ms", tenths(lately.longest_ms)},
-                         {"missed", lately.missed}});
+                         {"missed", has_misses ? Json(lately.missed) : Json()}});
         if (is_valve) {
             flows.back()["per_s"] = tenths(lately.per_second);
             for (const Address hop : way_down) {

@@ -11,7 +11,7 @@ namespace punctual::report {
 inline std::string_view cause_title(std::string_view cause) {
     using Entry = std::pair<std::string_view, std::string_view>;
     static constexpr std::array titles{
-        Entry{"no_gateway", "no gateway answers"},
+        Entry{"no_gateway", "controller hears no gateway"},
         Entry{"no_replica", "no second disk"},
         Entry{"never_heard", "no path, never heard"},
         Entry{"device_silent", "device silent"},

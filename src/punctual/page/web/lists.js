@@ -142,16 +142,15 @@ export function showFlows(plant, moment, shown, chosen, onChoose) {
     shown.slice(first, first + inView + 1).map((i) => {
       const flow = plant.flows[i];
       const now = moment.flows[i];
-      const unseen = flow.down && plant.started_ms !== null;
       return button(flow.name, "row", i === chosen, () => onChoose(i), [
-        element("span", flow.name),
+        Object.assign(element("span", flow.name), { title: flow.name }),
         element("span", now.state, `state ${now.state}`),
         element("span", String(flow.priority)),
         element("span", termsText(flow)),
         element("span", String(now.hops || "")),
         element("span", now.longest_ms === null ? "" : `${now.longest_ms.toFixed(1)} ms`, "figure"),
         gauge(flow, now),
-        element("span", unseen ? "" : String(now.missed)),
+        element("span", now.missed === null ? "" : String(now.missed)),
         element("span", now.budget_left === null ? "" : `${now.budget_left} of ${flow.budget}`),
       ]);
     }),

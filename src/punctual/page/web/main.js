@@ -218,6 +218,8 @@ class Page {
       }
     } catch (error) {
       showTrouble(error);
+      if (this.step === null)
+        setText("clock", `Last heard at ${timeText(this.plant, (this.moment.step + 1) * this.plant.step_s)}`);
     } finally {
       this.fetching = false;
     }

@@ -65,7 +65,7 @@ export function showEvents(plant, { timeline }, onPick) {
  * @param {Plant} plant
  */
 function planNotes({ limits, summary }) {
-  if (!limits) return summary ? [] : ["For the headroom, run punctual plan PLANT --save, and start view again."];
+  if (!limits) return summary ? [] : ["For the headroom, run punctual plan PLANT --save."];
   const { largest_alarm, loops_beyond, loops_in_scenario } = limits;
   return [
     `The largest alarm that the plan carried is of ${counted(largest_alarm, "sensor")}.`,

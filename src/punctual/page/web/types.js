@@ -15,7 +15,7 @@
  *
  * A flow has an `entry` if its row was another at that moment. What is `or_earlier` was so when it was first seen.
  * @typedef {{state: string, reason: string, hops: number, bound_ms: number | null, budget_left: number | null,
- *            longest_ms: number | null, missed: number, entry?: Flow, unlisted?: boolean, per_s?: number,
+ *            longest_ms: number | null, missed: number | null, entry?: Flow, unlisted?: boolean, per_s?: number,
  *            way_down?: number[]}} FlowNow
  * @typedef {{title: string, blame: number | null, reason: string, since_s: number, until_s: number | null,
  *            cause_since_s: number, or_earlier: boolean, gateway: string | null, priority: number,
