@@ -55,6 +55,28 @@ class Mqtt(LiveTest):
     def states(self) -> dict[str, str]:
         return {status["flow"]: status["state"] for status in self.messages("punctual/status/+").values()}
 
+    def is_online(self) -> bool:
+        said = self.messages("punctual/bridge").get("punctual/bridge", {"online": False})
+        return bool(said["online"]) and 0 < said["valid_until_ms"] - 1000 * time.time() <= 4000
+
+    def test_bridges_of_two_plants_share_a_broker_and_two_of_one_are_told_of_their_clash(self) -> None:
+        self.start_broker()
+        self.punctual("init", "other")
+        other = self.scratch / "other-state"
+        self.start("run", self.scratch / "other", "--state", other)
+        eventually(lambda: (other / "clients/operator/credential.pem").exists())
+        bridges = [self.start_bridge_with_its_log(*options) for options in ([], ["--state", str(other)])]
+        for bridge in bridges:
+            assert bridge.stderr
+            self.assertIn("publishing", bridge.stderr.readline())
+        command = ["mosquitto_sub", "-h", "127.0.0.1", "-p", self.port, "-W", "5", "-t", "punctual/bridge"]
+        said = subprocess.run(command, capture_output=True, text=True).stdout.splitlines()
+        self.assertEqual({json.loads(line)["online"] for line in said}, {True})
+
+        twin = self.start_bridge_with_its_log()
+        assert twin.stderr
+        self.assertTrue(any("has the same prefix" in line for line in itertools.islice(twin.stderr, 20)))
+
     def test_retained_status_does_not_outlive_the_bridge(self) -> None:
         self.start_broker()
         bridge = self.start("mqtt", "--broker", self.port)
@@ -82,7 +104,7 @@ class Mqtt(LiveTest):
         time.sleep(2)
         self.start_broker()
         eventually(lambda: self.states().get("PT-1.PV") == "admitted")
-        eventually(lambda: self.messages("punctual/bridge") == {"punctual/bridge": {"online": True}})
+        eventually(self.is_online)
         self.finish(bridge, interrupt=True)
         self.assertLessEqual(set(self.states().values()), {"closed"})
         self.assertEqual(self.messages("punctual/bridge"), {"punctual/bridge": {"online": False}})
@@ -160,7 +182,7 @@ class Mqtt(LiveTest):
     def test_known_issue_messages_that_the_broker_discards_count_as_dropped(self) -> None:
         self.start_broker("allow_anonymous true\nmessage_size_limit 60")
         bridge = self.start_bridge_with_its_log()
-        eventually(lambda: self.messages("punctual/bridge") == {"punctual/bridge": {"online": True}})
+        eventually(self.is_online)
         self.assertEqual(self.messages("punctual/readings/+"), {})
         bridge.terminate()
         dropped = int(re.findall(r"(\d+) dropped", bridge.communicate()[1])[-1])

@@ -18,6 +18,7 @@ public:
     static constexpr Duration most_lag = 250ms;
 
     [[nodiscard]] bool wants_probe(net::MachineTime now) const { return now >= next_probe_; }
+    [[nodiscard]] bool awaits_answer() const { return !unanswered_.empty(); }
     void on_probe(int id, net::MachineTime now);
     /// An answer also stands for the probes before its own. Returns when its own was sent.
     std::optional<net::MachineTime> on_answer(int id, net::MachineTime now);

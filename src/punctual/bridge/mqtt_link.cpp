@@ -25,6 +25,9 @@ constexpr Duration patience = 5s;
 /// For each of the broker's addresses. TCP sends a lost request again after 1 s.
 constexpr Duration address_limit = 2s;
 constexpr Duration retry_delay = 500ms;
+/// Two bridges of one name throw each other off after every `retry_delay`. A broker that restarts does so only once.
+constexpr Duration short_connection = 4 * retry_delay;
+constexpr int evictions = 3;
 constexpr int turn_ms = BrokerLag::probe_gap / 1ms;
 constexpr Duration longest_flush = 1s;
 /// A broker answers an UNSUBSCRIBE in its turn, and it changes nothing. libmosquitto offers no ping.
@@ -39,12 +42,9 @@ void require(int result, const std::string& what) {
     if (result != MOSQ_ERR_SUCCESS) throw std::runtime_error(fmt::format("{}: {}", what, mosquitto_strerror(result)));
 }
 
-mosquitto* new_client(void* owner, std::string_view own_topic) {
+mosquitto* new_client(void* owner, const std::string& name) {
     static const int started = mosquitto_lib_init();
     require(started, "libmosquitto");
-    // A broker need not give out a name, but has to take one of up to 23 letters and digits.
-    // It ends an older connection of the same name, whose backlog and will would otherwise come after this one's.
-    const std::string name = fmt::format("punctual{:015x}", mix(0, own_topic) >> 4);
     mosquitto* client = mosquitto_new(name.c_str(), true, owner);
     require(client != nullptr ? MOSQ_ERR_SUCCESS : MOSQ_ERR_ERRNO, "libmosquitto");
     return client;
@@ -127,6 +127,11 @@ int connect_within_limits(const std::function<int()>& connect) {
 
 }  // namespace
 
+std::string client_name(std::uint64_t plant, std::string_view own_topic) {
+    // A broker need not give out a name, but has to take one of up to 23 letters and digits.
+    return fmt::format("punctual{:015x}", mix(plant, own_topic) >> 4);
+}
+
 void check_password_is_safe(const BrokerSettings& settings) {
     if (!settings.user || !settings.password || settings.authority || is_loopback(settings.broker.host)) return;
     throw BadInput(
@@ -135,7 +140,7 @@ void check_password_is_safe(const BrokerSettings& settings) {
 
 MqttLink::MqttLink(const BrokerSettings& settings, const MqttMessage& will,
                    const std::function<void(const std::string&)>& on_wait)
-    : broker_(settings.broker), client_(new_client(this, will.topic), mosquitto_destroy) {
+    : broker_(settings.broker), client_(new_client(this, client_name(settings.plant, will.topic)), mosquitto_destroy) {
     check_password_is_safe(settings);
     mosquitto* client = client_.get();
     require(mosquitto_int_option(client, MOSQ_OPT_PROTOCOL_VERSION, MQTT_PROTOCOL_V5), "MQTT 5");
@@ -205,6 +210,8 @@ std::string MqttLink::objection() const {
 }
 
 std::string MqttLink::trouble() const {
+    if (short_connections_ >= evictions)
+        return "keeps ending the connection, as when another bridge of this plant has the same prefix";
     if (connected_) return too_large_ ? "has a limit on the size of packets that is too low" : "is too slow";
     const std::string why = objection();
     return why.empty() ? "is gone" : fmt::format("can't be used ({})", why);
@@ -219,7 +226,12 @@ MqttLink::~MqttLink() {
 // libmosquitto's own thread gives up for good after some errors, such as a failed look-up of the broker's name.
 void MqttLink::keep_up(const std::stop_token& stop) {
     while (!stop.stop_requested()) {
-        if (take_turn() == MOSQ_ERR_SUCCESS) continue;
+        const bool is_up = take_turn() == MOSQ_ERR_SUCCESS;
+        const bool is_recent = net::machine_now() < accepted_ + short_connection;
+        if (!is_recent) short_connections_ = 0;
+        if (is_up) continue;
+        if (is_recent) ++short_connections_;
+        accepted_ = net::MachineTime::min();
         connected_ = false;
         std::this_thread::sleep_for(retry_delay);
         if (!stop.stop_requested()) connect(stop);
@@ -245,6 +257,7 @@ void MqttLink::set_callbacks() {
         const std::scoped_lock lock(link.outbox_mutex_);
         link.dropped_ += std::exchange(link.outbox_, {}).size();
         link.connected_ = reason == 0;
+        if (reason == 0) link.accepted_ = net::machine_now();
         link.answer_ = reason;
     });
     mosquitto_disconnect_callback_set(client_.get(), [](mosquitto* /*client*/, void* owner, int /*reason*/) {
@@ -258,7 +271,7 @@ void MqttLink::set_callbacks() {
         const std::scoped_lock lock(link.outbox_mutex_);
         link.send(link.outbox_.on_answer(message, net::machine_now()));
     });
-    // Its errors say only that the check failed, and it frees the session that knows why before it returns.
+    // libmosquitto's errors say only that the check failed, and it frees the session that knows why before it returns.
     mosquitto_log_callback_set(client_.get(), [](mosquitto* client, void* owner, int level, const char* text) {
         for (const auto& [alert, refusal] : tls_refusals) {
             if (std::string_view(text).find(alert) != std::string_view::npos)

@@ -23,7 +23,12 @@ struct BrokerSettings {
     std::optional<std::string> user;
     std::optional<std::string> password;
     std::optional<std::filesystem::path> authority;  ///< With one, the link is TLS.
+    std::uint64_t plant = 0;                         ///< Any number that tells this plant from others on the broker.
 };
+
+/// The name under which the bridge logs in. A broker ends an older connection of the same name, whose backlog and will
+/// would otherwise come after the new one's. Names hold for the whole broker, even where it keeps sites' topics apart.
+std::string client_name(std::uint64_t plant, std::string_view own_topic);
 
 /// Throws BadInput if the password would cross a network in clear.
 void check_password_is_safe(const BrokerSettings& settings);
@@ -60,7 +65,7 @@ private:
     /// Returns why no broker was reached, or nothing once one has accepted.
     std::optional<std::string> connect_first();
     [[nodiscard]] std::string objection() const;
-    /// These two need `outbox_mutex_`.
+    /// `probe` and `send` need `outbox_mutex_`.
     void probe();
     void send(const Outbox::Released& released);
     void keep_up(const std::stop_token& stop);
@@ -71,6 +76,8 @@ private:
     std::unique_ptr<mosquitto, void (*)(mosquitto*)> client_;
     std::atomic<int> answer_ = -1;  ///< The reason code of the broker's last CONNACK.
     std::atomic<bool> connected_ = false;
+    net::MachineTime accepted_ = net::MachineTime::min();  ///< When the broker accepted the present connection.
+    std::atomic<int> short_connections_ = 0;  ///< How many in a row the broker has ended soon after accepting them.
     std::atomic<std::int64_t> waiting_ = 0;
     std::atomic<long> certificate_error_ = 0;  ///< OpenSSL's, since the last connection that was accepted.
     std::atomic<const char*> tls_refusal_ = nullptr;
@@ -78,7 +85,7 @@ private:
     Outbox outbox_;
     std::atomic<std::uint64_t> sent_ = 0;
     std::atomic<std::uint64_t> dropped_ = 0;
-    std::atomic<bool> too_large_ = false;  ///< Of the last message that was dropped.
+    std::atomic<bool> too_large_ = false;  ///< Whether that is why the last message was dropped.
     std::jthread thread_;
 };
 

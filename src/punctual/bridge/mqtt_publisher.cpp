@@ -27,8 +27,12 @@ std::string as_stale(const std::string& reading) {
     return text_of(json);
 }
 
-MqttMessage bridge_message(const std::string& prefix, bool online) {
-    return {prefix + "/bridge", text_of({{"online", online}}), true};
+/// The bridge is offline unless it is `online_until` some time. That is in the text too, because a link between brokers
+/// may speak MQTT 3.1.1, which drops a message's expiry.
+MqttMessage bridge_message(const std::string& prefix, std::optional<UtcTime> online_until) {
+    Json json{{"online", online_until.has_value()}};
+    if (online_until) json["valid_until_ms"] = unix_ms(*online_until);
+    return {prefix + "/bridge", text_of(json), true};
 }
 
 }  // namespace
@@ -44,7 +48,7 @@ MqttPublisher::MqttPublisher(ControlPort& port, std::string prefix, Publish publ
     MqttPublisher::on_directory(port.directory());
 }
 
-MqttMessage MqttPublisher::will(const std::string& prefix) { return bridge_message(prefix, false); }
+MqttMessage MqttPublisher::will(const std::string& prefix) { return bridge_message(prefix, std::nullopt); }
 
 void MqttPublisher::on_directory(const Directory& directory) {
     std::vector<Tag> listed;
@@ -111,17 +115,18 @@ void MqttPublisher::publish_status(const FlowStatus& status, bool is_change) {
         // message would end it at once, but subscribers could not parse that.
         MqttMessage ended = status_message(*tag, *before, 0s);
         ended.life = 1s;
-        ended.may_wait = true;
+        ended.kind = MqttMessage::Kind::change;
         publish_(ended);
     }
     MqttMessage message = status_message(*tag, status, status_life);
-    message.may_wait = is_change;
+    message.kind = is_change ? MqttMessage::Kind::change : MqttMessage::Kind::repeat;
     publish_(message);
 }
 
 void MqttPublisher::renew() {
     if (turn_ == 0) {
-        MqttMessage online = bridge_message(prefix_, turned_away_().empty());
+        const UtcTime until = time_of_day_() + status_life;
+        MqttMessage online = bridge_message(prefix_, turned_away_().empty() ? std::optional(until) : std::nullopt);
         // The broker itself may die, and come back with what it had retained.
         online.life = status_life;
         publish_(online);

@@ -1,31 +1,13 @@
 #pragma once
 
 #include <deque>
-#include <functional>
 #include <optional>
-#include <string>
 #include <vector>
 
 #include "punctual/bridge/broker_lag.hpp"
+#include "punctual/bridge/repeat_queue.hpp"
 
 namespace punctual::bridge {
-
-struct MqttMessage {
-    /// From `after` its publishing on, a message's text is no longer true, and this one is.
-    struct Lapse {
-        Duration after{};
-        std::function<std::string()> text;
-    };
-
-    std::string topic;
-    std::string text;
-    bool retained = false;
-    /// The broker discards the message after this long, and a retained one too.
-    std::optional<std::chrono::seconds> life;
-    /// It tells of a change, and so is worth having late. Others are dropped while the broker lags.
-    bool may_wait = false;
-    std::optional<Lapse> lapse;
-};
 
 /// The messages of one connection that have yet to go to the broker. It does no I/O.
 ///
@@ -39,12 +21,12 @@ public:
         std::size_t dropped = 0;
     };
 
-    /// False if it is dropped at once, since the broker lags.
+    /// False if a message is dropped at once, since the broker lags: this one, or the repeat that it replaces.
     bool add(MqttMessage message, net::MachineTime now);
-    [[nodiscard]] bool wants_probe(net::MachineTime now) const { return needs_probe_ && lag_.wants_probe(now); }
+    [[nodiscard]] bool wants_probe(net::MachineTime now) const;
     void on_probe(int id, net::MachineTime now);
     Released on_answer(int id, net::MachineTime now);
-    /// For an exit that can't wait for the broker. It lets go what is worth having late.
+    /// For an exit that can't wait for the broker. Lets go what is worth having late.
     Released give_up();
     [[nodiscard]] std::size_t size() const { return held_.size(); }
 
@@ -58,6 +40,7 @@ private:
 
     BrokerLag lag_;
     std::deque<Held> held_;
+    RepeatQueue repeats_;
     bool needs_probe_ = false;
 };
 

@@ -33,6 +33,7 @@ public:
         // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing changes the environment.
         if (const char* password = std::getenv("PUNCTUAL_MQTT_PASSWORD")) settings_.password = password;
         const client::Access access = plant_.access(LivePlantOptions::Use::reading);
+        settings_.plant = net::authority_serial(access.credential);
         bridge::MqttLink link(settings_, bridge::MqttPublisher::will(prefix_),
                               [](const std::string& why) { host::log_line("waiting for " + why); });
         net::Loop loop;
@@ -73,7 +74,7 @@ private:
     std::string trouble_;
 };
 
-const Registration<MqttCommand> registration{"mqtt", "Publish a running plant's readings and status to an MQTT broker"};
+const Registration<MqttCommand> mqtt_command{"mqtt", "Publish a running plant's readings and status to an MQTT broker"};
 
 }  // namespace
 }  // namespace punctual::cli

@@ -110,6 +110,10 @@ std::uint32_t oldest_authority(const Credential& credential) {
     return facts_of(parse(credential).authorities.front().get()).authority;
 }
 
+std::uint64_t authority_serial(const Credential& credential) {
+    return facts_of(parse(credential).authorities.back().get()).serial;
+}
+
 bool trusts_former_authority(const Credential& credential) { return parse(credential).authorities.size() > 1; }
 
 Credential without_former_authority(const Credential& credential) {

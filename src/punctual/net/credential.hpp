@@ -68,6 +68,8 @@ Credential make_authority();
 Credential renew_authority(const Credential& authority, std::uint32_t generation_in_use = 0);
 /// The generation of the oldest authority that it trusts.
 std::uint32_t oldest_authority(const Credential& credential);
+/// The serial number of the newest authority that it trusts. That is random, so it tells plants apart.
+std::uint64_t authority_serial(const Credential& credential);
 bool trusts_former_authority(const Credential& credential);
 Credential without_former_authority(const Credential& credential);
 
