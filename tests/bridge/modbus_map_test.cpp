@@ -49,7 +49,7 @@ struct UserMap : testing::Test {
 
     ScratchFolder folder;
     ModbusPlant plant;
-    ModbusOptions options{.allow_writes = true};
+    ModbusOptions options{.allow_writes = true, .word_order = WordOrder::high_first};
     std::unique_ptr<RegisterBank> bank;
     std::vector<std::size_t> lost_lines;
 };
@@ -103,6 +103,52 @@ TEST_F(UserMap, NamesTheLineAndCauseOfEachMistake) {
     EXPECT_THAT(mistakes_in("flow,address\n"), HasSubstr("map.csv: has no rows"));
     for (const std::string slip : {"Scael", "unitid", "uint_id"})
         EXPECT_THAT(mistakes_in("flow,address," + slip), HasSubstr("map.csv:1: unknown column"));
+}
+
+TEST_F(UserMap, TakesNoWriteInAWordOrderThatNobodyHasStated) {
+    const std::string head = "flow,address,type,substitute,word_order\n";
+    options.word_order.reset();
+    EXPECT_THAT(mistakes_in(head + "CV,40001,float,nan"), HasSubstr("map.csv:2: a write in the wrong word order"));
+    for (const std::string row :
+         {"CV,40001,float,nan,high_first", "CV,40001,int16,0", "CV,30001,float,nan", "PT,40001,float,nan"})
+        EXPECT_EQ(mistakes_in(head + row), "");
+    options.allow_writes = false;
+    EXPECT_EQ(mistakes_in(head + "CV,40001,float,nan"), "");
+}
+
+TEST_F(UserMap, TheDefaultMapHoldsNoValueForAFaultOrAfterThreePeriodsAndTheDeadline) {
+    bank = std::make_unique<RegisterBank>(plant, options);
+    plant.admit_all();
+    plant.deliver(pressure, {1});
+    plant.time += 3500ms;
+    EXPECT_THAT(read(Table::input, 0, 4), ElementsAre(0x3f80, 0, number(Quality::stale), 350));
+    plant.time += 1us;
+    EXPECT_THAT(read(Table::input, 0, 4), ElementsAre(0x7fc0, 0, number(Quality::stale), 351));
+    plant.deliver(pressure, {INFINITY});
+    EXPECT_THAT(read(Table::input, 0, 3), ElementsAre(0x7fc0, 0, number(Quality::fault)));
+    plant.time += 2s;
+    EXPECT_THAT(read(Table::input, 0, 3), ElementsAre(0x7fc0, 0, number(Quality::stale)));
+}
+
+TEST_F(UserMap, TheDefaultMapAsItIsPrintedIsAMapThatHoldsTheSame) {
+    options.allow_writes = false;
+    const RegisterBank by_default(plant, options);
+    const std::string printed = register_map(plant.listed);
+    serve(printed);
+    plant.deliver(pressure, {1});
+    plant.deliver(meter, {70'000, 1});
+    for (const Duration wait : {0s, 2s, 2s}) {
+        plant.time += wait;
+        for (const Table table : {Table::input, Table::holding}) {
+            std::vector<std::uint16_t> expected(wait == 0s ? 8 : 4);
+            ASSERT_EQ(by_default.read({1, 0, table}, expected), Refusal::none);
+            EXPECT_EQ(read(table, 0, expected.size()), expected);
+        }
+    }
+    const std::string in_full = map_text(rows_in(printed));
+    EXPECT_EQ(map_text(rows_in(in_full)), in_full);
+    EXPECT_THAT(mistakes_in("flow,value_address,register_type,table\nPT,0,float,coil"),
+                HasSubstr("map.csv:2: table would have no effect"));
 }
 
 TEST_F(UserMap, ScalesAndRoundsAndNeverWraps) {
@@ -248,7 +294,7 @@ TEST_F(UserMap, IsNotNeededForTheDefaultOneWhichHasTheBitsOfNanForNoInteger) {
     EXPECT_THAT(read(Table::input, place_of(meter).address, 4), ElementsAre(0x7fc0, 0, 0, 65535));
     plant.change_meter({{"huge", ValueType::float64}});
     plant.deliver(meter, {1e300});
-    EXPECT_THAT(read(Table::holding, place_of(meter).address, 3), ElementsAre(0x7f7f, 0xffff, number(Quality::fault)));
+    EXPECT_THAT(read(Table::holding, place_of(meter).address, 3), ElementsAre(0x7fc0, 0, number(Quality::fault)));
 }
 
 TEST_F(UserMap, LosesNoRowThatHasNoType) {

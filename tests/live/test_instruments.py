@@ -93,7 +93,7 @@ class Instruments(ServingTest):
     def test_both_bridges_serve_every_value(self) -> None:
         self.run_plant()
         modbus, broker = str(self.free_port()), str(self.free_port())
-        self.start("modbus", "--listen", modbus, "--allow-writes")
+        self.start("modbus", "--listen", modbus, "--allow-writes", "--high-word-first")
         self.start("-p", broker, program=Path(shutil.which("mosquitto") or "/usr/sbin/mosquitto"))
         self.start("mqtt", "--broker", broker)
         places = {(row["flow"], row["value"]): ["-a", row["unit"], "-r", row["value_address"]]

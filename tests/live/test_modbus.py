@@ -14,6 +14,7 @@ from known_issue import equal_to, expect_known_issue
 from live_plant import FLOWS, GATEWAYS, LiveTest, children_of, eventually, state_of
 
 NONE, GOOD, DEGRADED, STALE, FAULT = range(5)
+WRITES = "--allow-writes", "--high-word-first"
 
 
 def request(body: bytes, unit: int = 1) -> bytes:
@@ -92,7 +93,7 @@ class Modbus(LiveTest):
 
     def test_writes_reach_a_valve_unless_another_controller_has_it(self) -> None:
         self.start("run", self.plant)
-        server = self.serve("--allow-writes")
+        server = self.serve(*WRITES)
         addresses = self.register_map()
         valve = addresses["PV-1.OUT"]
         eventually(lambda: self.write(valve, "42.5") == "" and self.look(valve)[:2] == (42.5, GOOD))
@@ -108,13 +109,14 @@ class Modbus(LiveTest):
         self.assertNotIn(7, [row["value"] for row in self.attempt("history", "PV-1.OUT")])
 
         reader = self.punctual("credential", "historian").strip()
-        self.assertIn("may not command", self.punctual("modbus", "--access", reader, "--allow-writes", status=2))
+        self.assertIn("may not command", self.punctual("modbus", "--access", reader, *WRITES, status=2))
+        self.assertIn("wrong order", self.punctual("modbus", "--allow-writes", status=2))
 
     def test_a_value_is_stale_once_another_controller_has_had_the_valve(self) -> None:
         flows = self.plant / "flows.csv"
         flows.write_text(flows.read_text().replace("down,250,", "down,60000,"))
         self.start("run", self.plant)
-        self.serve("--allow-writes")
+        self.serve(*WRITES)
         valve = self.register_map()["PV-1.OUT"]
         eventually(lambda: self.write(valve, "10") == "" and self.look(valve)[0] == 10)
         self.assertNotEqual(self.look(valve)[1], STALE)
@@ -132,7 +134,7 @@ class Modbus(LiveTest):
 
     def test_writes_that_waited_out_a_pause_are_refused(self) -> None:
         self.start("run", self.plant)
-        server = self.serve("--allow-writes")
+        server = self.serve(*WRITES)
         valve = self.register_map()["PV-1.OUT"]
         patient, hasty = self.connect(), self.connect()
         eventually(lambda: self.command(patient, valve, 1) and self.look(valve)[0] == 1)
@@ -154,7 +156,7 @@ class Modbus(LiveTest):
 
     def test_writes_go_out_in_the_order_in_which_they_came(self) -> None:
         self.start("run", self.plant)
-        server = self.serve("--allow-writes")
+        server = self.serve(*WRITES)
         valve = self.register_map()["PV-1.OUT"]
         clients = [self.connect() for _ in range(8)]
         eventually(lambda: self.command(clients[0], valve, 0))
@@ -178,7 +180,7 @@ class Modbus(LiveTest):
     def test_a_valve_that_is_written_at_its_period_is_never_stale_and_the_sensors_marks_are_kept(self) -> None:
         (self.plant / "flows.csv").write_text(FLOWS.replace("down,250,500", "down,250,150"))
         self.start("run", self.plant)
-        server = self.serve("--allow-writes")
+        server = self.serve(*WRITES)
         valve = self.register_map()["PV-1.OUT"]
         client = self.connect()
         qualities: list[int] = []
@@ -222,7 +224,7 @@ class Modbus(LiveTest):
 
     def test_a_write_gets_a_normal_reply_only_if_it_was_sent(self) -> None:
         self.start("run", self.plant, "--without", "PV-1")
-        self.serve("--allow-writes")
+        self.serve(*WRITES)
         addresses = self.register_map()
         self.await_quality(addresses["PT-1.PV"], GOOD)
         self.assertIn("Gateway path unavailable", self.write(addresses["PV-1.OUT"], "7"))
@@ -238,7 +240,7 @@ class Modbus(LiveTest):
         self.start("-D", "-f", "--seccomp-bpf", "-o", os.devnull, "-e", f"trace={syncs}",
                    "-e", f"inject={syncs}:delay_exit=600ms", os.environ["PUNCTUAL"], "devices",
                    state / "devices", "PV-1", program=Path("strace"))
-        self.serve("--allow-writes")
+        self.serve(*WRITES)
         valve = self.register_map()["PV-1.OUT"]
         eventually(lambda: self.write(valve, "1") == "")
         time.sleep(1)

@@ -53,7 +53,7 @@ class ModbusMap(ServingTest):
 
     def test_single_and_block_writes_each_send_one_command_to_a_valve(self) -> None:
         self.run_plant()
-        server = self.serve("--allow-writes")
+        server = self.serve("--allow-writes", "--high-word-first")
         eventually(lambda: self.write(COIL, 0, 0, 0) + self.write(HOLDING, 0, 0, 0, 0) == ""
                    and self.read(DISCRETE, 2, 2) == [1, 1])
         self.assertEqual(self.write(COIL, 0, 0, 1), "")
@@ -75,7 +75,7 @@ class ModbusMap(ServingTest):
             sent = [row["value"] for row in self.attempt("history", flow)]
             self.assertEqual([value for value in sent if value not in repeated], once, flow)
 
-        self.serve("--allow-writes")
+        self.serve("--allow-writes", "--high-word-first")
         self.assertEqual(eventually(lambda: self.read(HOLDING, 0, 3)), [900, 1, 10])
         self.assertEqual(self.read(DISCRETE, 2, 2), [0, 0])
         eventually(lambda: self.write(COIL, 0, 1, 0) == "" and self.read(COIL, 0, 10) == [1] + 9 * [0])

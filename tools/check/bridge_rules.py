@@ -4,7 +4,7 @@ from itertools import pairwise
 
 import audit
 
-from check.bridged import DEGRADED, GOOD
+from check.bridged import DEGRADED, FAULT, GOOD, STALE
 from check.plan import BROKER, MODBUS, MQTT
 from check.record import Record, Span, micros
 from check.verdict import Verdict
@@ -49,6 +49,10 @@ class BridgedFlow:
                 fresh = look.quality in (GOOD, DEGRADED) and not self.record.is_valve(self.name)
                 self.expect("modbus_age", age <= min(look.age, self.life if fresh else look.age),
                             f"{age} us old, with quality {look.quality} and age {look.age},", look.asked)
+        recent = self.life + 2 * self.record.duration(self.name, "period_ms")
+        for look in self.record.bridged.blanks.get(self.name, []):
+            self.expect("modbus_wrong", look.quality == FAULT or (look.quality == STALE and look.age > recent),
+                        f"no value, with quality {look.quality} and age {look.age},", look.asked)
         starts = [(end, end + audit.SHORTEST_MARK) for _, end in self.record.outages(MODBUS, "power_off")]
         self.check_marked(self.marked + starts, [look[:2] for look in self.looks if look.quality == GOOD],
                           "Modbus says good")

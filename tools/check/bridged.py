@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 from check.plan import rows_of
 
 NONE, GOOD, DEGRADED, STALE, FAULT = range(5)
+NO_VALUE = "7fc00000"
 Message = tuple[int, dict[str, Any]]
 
 
@@ -24,6 +25,7 @@ class Look(NamedTuple):
 class Bridged:
     """By flow. Each MQTT message comes with when the subscriber got it."""
     looks: dict[str, list[Look]] = field(default_factory=lambda: defaultdict(list))
+    blanks: dict[str, list[Look]] = field(default_factory=lambda: defaultdict(list))  # Looks that withheld a value.
     readings: dict[str, list[Message]] = field(default_factory=lambda: defaultdict(list))
     statuses: dict[str, list[Message]] = field(default_factory=lambda: defaultdict(list))
     presence: list[Message] = field(default_factory=list)
@@ -38,8 +40,9 @@ def read_bridges(folder: Path, scans: list[tuple[int, list[str]]], zero_unix: in
         for place in range(0, len(words), 16):
             quality, age = (int(words[place + at:place + at + 4], 16) for at in (8, 12))
             if quality != NONE:
-                bridged.looks[flows[int(first) + place // 4]].append(Look(
-                    asked, int(answered), words[place:place + 8], quality, age * 10_000 if age < 0xffff else 1e99))
+                value = words[place:place + 8]
+                (bridged.blanks if value == NO_VALUE else bridged.looks)[flows[int(first) + place // 4]].append(Look(
+                    asked, int(answered), value, quality, age * 10_000 if age < 0xffff else 1e99))
     # A kill may have cut the last line short.
     for line in (folder / "subscriber.txt").read_text().split("\n")[:-1]:
         unix_s, topic, text = line.split("\t")

@@ -134,7 +134,7 @@ class Cast:
         modbus, broker = self.ports[MODBUS], self.ports[BROKER]
         if name == MODBUS:
             return [self.punctual, "modbus", "--access", self.operator, "--listen", modbus,
-                    *["--allow-writes"] * bool(self.plan.written_flow)]
+                    *["--allow-writes", "--high-word-first"] * bool(self.plan.written_flow)]
         if name == MQTT:
             return [self.punctual, "mqtt", "--access", self.operator, "--broker", broker]
         if name == BROKER:

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "punctual/bridge/register_map.hpp"
 #include "punctual/record/csv_file.hpp"
 
 namespace punctual::bridge {
@@ -18,6 +19,7 @@ constexpr std::array table_names{"coil"sv, "discrete"sv, "input"sv, "holding"sv}
 constexpr std::string_view table_digits = "0134";
 constexpr std::array shows_names{"value"sv, "quality"sv, "good"sv, "usable"sv, "age_ms"sv};
 constexpr std::array order_names{"high_first"sv, "low_first"sv};
+constexpr std::array keeps_names{""sv, "last"sv, "recent"sv};
 constexpr std::array range_columns{"raw_low"sv, "raw_high"sv, "eu_low"sv, "eu_high"sv};
 
 /// Headings of other products' maps. To pass over one as the user's own would give wrong numbers.
@@ -72,7 +74,7 @@ std::optional<RegisterPlace> read_place(const Sheet::Row& row) {
     return RegisterPlace{.address = static_cast<int>(*address), .table = static_cast<Table>(*table)};
 }
 
-ValueType read_type(const Sheet::Row& row, const Point& point) {
+ValueType read_type(const Sheet::Row& row, std::string_view column, const Point& point) {
     using enum ValueType;
     const bool bit = has_bits(point.place.table);
     std::vector types = bit ? std::vector{boolean} : std::vector{uint16, int16, uint32, int32};
@@ -84,13 +86,14 @@ ValueType read_type(const Sheet::Row& row, const Point& point) {
         row.place().blame(fmt::format("a bit can't hold {}; give it a register, or show good or usable",
                                       shows_names.at(number(point.shows))));
     }
-    const std::string_view text = row.text("type");
+    const std::string_view text = row.text(column);
     if (const auto found = std::ranges::find(names, folded(text)); found != names.end())
         return types[found - names.begin()];
     // A default that followed the flow's type could change its width when the plant changes.
     if (!text.empty() || (!bit && point.shows == Shows::value)) {
-        row.place().blame(fmt::format("type is {}, but this {} takes one of: {}", text.empty() ? "empty" : shown(text),
-                                      bit ? "bit" : "register", fmt::join(names, ", ")));
+        row.place().blame(fmt::format("{} is {}, but this {} takes one of: {}", column,
+                                      text.empty() ? "empty" : shown(text), bit ? "bit" : "register",
+                                      fmt::join(names, ", ")));
     }
     return types.front();
 }
@@ -151,6 +154,62 @@ void check_unused_columns(const Sheet::Row& row, const Point& point) {
     }
 }
 
+/// Reads all but the point's place and what it shows.
+void read_encoding(const Sheet::Row& row, std::string_view type_column, bool low_word_first, Point& point) {
+    point.encoding.type = read_type(row, type_column, point);
+    point.encoding.low_word_first = row.choice("word_order", order_names).value_or(low_word_first ? 1 : 0) == 1;
+    read_scaling(row, point.encoding);
+    refuse_percentages(row);
+    if (const auto* word = std::ranges::find(keeps_names, folded(row.text("substitute"))); word != keeps_names.end()) {
+        point.keeps = static_cast<Keeps>(word - keeps_names.begin());
+    } else {
+        point.substitute = read_substitute(row, point.encoding.type);
+    }
+    check_unused_columns(row, point);
+    if (point.place.address + point.encoding.width() > registers_per_unit)
+        row.place().blame(fmt::format("its {} registers go past the last address", point.encoding.width()));
+}
+
+int read_unit(const Sheet::Row& row, std::string_view column) {
+    return static_cast<int>(row.whole(column, {1, 247}).value_or(1));
+}
+
+Point read_point(const Sheet::Row& row, bool low_word_first) {
+    const std::optional<RegisterPlace> place = read_place(row);
+    const std::optional<std::size_t> shows = row.text("shows").empty() ? 0 : row.choice("shows", shows_names);
+    Point point{.shows = shows ? static_cast<Shows>(*shows) : Shows::quality};
+    if (!place || !shows) return point;
+    point.place = *place;
+    point.place.unit = read_unit(row, "unit_id");
+    read_encoding(row, "type", low_word_first, point);
+    return point;
+}
+
+std::vector<Point> read_default_row(const Sheet::Row& row, bool low_word_first) {
+    for (const auto column : {"address"sv, "table"sv, "shows"sv, "unit_id"sv}) {
+        if (!row.text(column).empty())
+            row.place().blame(fmt::format("{} would have no effect in a row with a value_address", column));
+    }
+    const int unit = read_unit(row, "unit");
+    std::vector<Point> points;
+    const auto add = [&](std::string_view column, Shows shows, Encoding encoding) {
+        const auto address = row.whole(column, {0, registers_per_unit - 1});
+        if (address) points.push_back({{unit, static_cast<int>(*address)}, {}, 0, shows, encoding});
+        return address.has_value();
+    };
+    if (add("value_address", Shows::value, {})) {
+        read_encoding(row, "register_type", low_word_first, points[0]);
+        if (row.text("substitute").empty()) points[0].keeps = Keeps::recent;
+    }
+    add("quality_address", Shows::quality, {});
+    add("age_address", Shows::age_ms, {.scale = to_ms(age_unit)});
+    for (Point point : std::vector(points)) {
+        point.place.table = Table::input;
+        points.push_back(point);
+    }
+    return points;
+}
+
 }  // namespace
 
 Sheet::Layout map_columns(const NameIndex& flows) {
@@ -169,29 +228,26 @@ Sheet::Layout map_columns(const NameIndex& flows) {
     return layout;
 }
 
-Point read_point(const Sheet::Row& row, bool low_word_first) {
-    const std::optional<RegisterPlace> place = read_place(row);
-    const std::optional<std::size_t> shows = row.text("shows").empty() ? 0 : row.choice("shows", shows_names);
-    Point point{.shows = shows ? static_cast<Shows>(*shows) : Shows::quality};
-    if (!place || !shows) return point;
-    point.place = *place;
-    point.place.unit = static_cast<int>(row.whole("unit_id", {1, 247}).value_or(1));
-    point.encoding.type = read_type(row, point);
-    point.encoding.low_word_first = row.choice("word_order", order_names).value_or(low_word_first ? 1 : 0) == 1;
-    read_scaling(row, point.encoding);
-    refuse_percentages(row);
-    point.keeps_last = folded(row.text("substitute")) == "last";
-    if (!point.keeps_last) point.substitute = read_substitute(row, point.encoding.type);
-    check_unused_columns(row, point);
-    if (place->address + point.encoding.width() > registers_per_unit)
-        row.place().blame(fmt::format("its {} registers go past the last address", point.encoding.width()));
-    return point;
+Sheet::Layout default_map_columns(const NameIndex& flows) {
+    Sheet::Layout layout = map_columns(flows);
+    layout.required = {"flow", "value_address"};
+    layout.numeric.emplace_back("value_address");
+    layout.optional.insert(layout.optional.end(), {"quality_address", "age_address", "register_type"});
+    // The last six only describe the flow.
+    layout.short_optional.insert(layout.short_optional.end(), {"address", "unit", "direction", "stale_after_ms", "min",
+                                                               "max", "units", "description"});
+    return layout;
+}
+
+std::vector<Point> read_points(const Sheet::Row& row, bool low_word_first) {
+    if (!row.text("value_address").empty()) return read_default_row(row, low_word_first);
+    return {read_point(row, low_word_first)};
 }
 
 std::string map_text(std::span<const MapRow> rows) {
     std::string text = "unit_id,table,address,flow,value,shows,type,scale,offset,word_order,substitute\n";
     for (const MapRow& row : rows) {
-        const auto& [place, flow, variable, shows, encoding, substitute, keeps_last] = row.point;
+        const auto& [place, flow, variable, shows, encoding, substitute, keeps] = row.point;
         std::string address = fmt::to_string(place.address);
         if (const auto mistaken = reference_number(address); mistaken && mistaken->table == place.table)
             address = fmt::format("{}{}", address[0], place.address + 1);
@@ -200,7 +256,7 @@ std::string map_text(std::span<const MapRow> rows) {
                             traits_of(encoding.type).name, encoding.scale, encoding.offset,
                             order_names.at(encoding.low_word_first ? 1 : 0));
         if (substitute) text += fmt::to_string(*substitute);
-        if (keeps_last) text += "last";
+        text += keeps_names.at(number(keeps));
         text += '\n';
     }
     return text;

@@ -17,8 +17,8 @@ public:
     }
 
     std::vector<MapRow> read(const ModbusOptions& options) {
-        const Sheet sheet(file_, map_columns(names_), mistakes_);
-        for (const Sheet::Row& row : sheet.rows()) add(row, options.low_word_first);
+        const Sheet sheet(file_, is_default_map() ? default_map_columns(names_) : map_columns(names_), mistakes_);
+        for (const Sheet::Row& row : sheet.rows()) add(row, options);
         // A row that is missing for its own mistake would have the others blamed too.
         mistakes_.throw_if_any();
         if (rows_.empty()) sheet.whole_file().blame("has no rows");
@@ -31,6 +31,11 @@ public:
         std::ranges::stable_sort(rows_, {}, [](const MapRow& row) { return sort_key(row.point.place); });
         check_overlaps();
         if (options.allow_writes) check_commands();
+        for (const MapRow& row : unordered_) {
+            blame(row, fmt::format("a write in the wrong word order could shut {}; give this row a word_order, or the "
+                                   "server --high-word-first or --low-word-first",
+                                   shown(row.flow)));
+        }
         mistakes_.throw_if_any();
         return std::move(rows_);
     }
@@ -38,18 +43,33 @@ public:
 private:
     void blame(const MapRow& row, const std::string& cause) { mistakes_.add(file_, row.line, cause); }
 
-    void add(const Sheet::Row& cells, bool low_word_first) {
-        MapRow row{.line = cells.place().line, .point = read_point(cells, low_word_first)};
+    [[nodiscard]] bool is_default_map() const {
+        Mistakes found_again_later;
+        return Sheet(file_, default_map_columns(names_), found_again_later).has_column("value_address");
+    }
+
+    void add(const Sheet::Row& cells, const ModbusOptions& options) {
+        const std::vector<Point> points = read_points(cells, options.word_order == WordOrder::low_first);
         if (cells.text("flow").empty()) return;
         const auto listed = cells.place().look_up("flow", cells.text("flow"), names_);
         if (!listed) return;
-        const FlowId flow = directory_.flows[*listed].spec.id;
-        row.flow = directory_.flows[*listed].name;
+        const FlowEntry& flow = directory_.flows[*listed];
+        const bool needs_order = options.allow_writes && !options.word_order && cells.text("word_order").empty() &&
+                                 flow.spec.direction == Direction::down;
+        for (const Point& point : points) {
+            add_point(cells, flow.spec.id, {.line = cells.place().line, .flow = flow.name, .point = point});
+            if (needs_order && point.shows == Shows::value && is_writable(point.place.table) &&
+                point.encoding.width() > 1)
+                unordered_.push_back(rows_.back());
+        }
+    }
+
+    void add_point(const Sheet::Row& cells, FlowId flow, MapRow row) {
         row.point.flow = flow;
         if (row.point.shows == Shows::value) {
             row.value = cells.text("value");
             find_variable(row, formats_.at(flow).variables());
-            if (cells.text("substitute").empty()) unguarded_.emplace(flow, row);
+            if (!row.point.substitute && row.point.keeps == Keeps::latest) unguarded_.emplace(flow, row);
         } else if (row.point.shows != Shows::age_ms) {
             with_quality_.insert(flow);
         }
@@ -115,6 +135,7 @@ private:
     std::vector<MapRow> rows_;
     std::map<FlowId, MapRow> unguarded_;  ///< Each flow's first value that has no substitute.
     std::set<FlowId> with_quality_;
+    std::vector<MapRow> unordered_;  ///< Values that a write could put into several registers, in no stated order.
 };
 
 }  // namespace

@@ -106,6 +106,15 @@ std::vector<double> ProcessImage::last_sound(FlowId flow) const {
     return format(flow)->unpack(tags_[number(flow)].last_sound).numbers;
 }
 
+bool ProcessImage::is_recent(FlowId flow, Instant now) const {
+    if (format(flow) == nullptr) return false;
+    const Tag& tag = tags_[number(flow)];
+    const FlowSpec& spec = format(flow)->flow();
+    // Two misses in a row leave the value in place.
+    return tag.sent_after && now - *tag.sent_after <= 3 * spec.period + spec.deadline &&
+           values_in(*format(flow), tag.payload).fault.empty();
+}
+
 Sample ProcessImage::sample(FlowId flow, Instant now) const {
     if (format(flow) == nullptr || tags_[number(flow)].payload.empty()) return {};
     const Tag& tag = tags_[number(flow)];

@@ -30,6 +30,8 @@ public:
     [[nodiscard]] Sample sample(FlowId flow, Instant now) const;
     /// The numbers of a listed flow's last message that was no fault. Empty if there is none.
     [[nodiscard]] std::vector<double> last_sound(FlowId flow) const;
+    /// Whether the last message is no fault, and known to be young enough for a master that reads no quality.
+    [[nodiscard]] bool is_recent(FlowId flow, Instant now) const;
     /// Whether the values are no fault, and fit the flow's registers.
     [[nodiscard]] bool is_sound(FlowId flow, const Values& values) const;
     /// Takes a reading or receipt from before the start, unless the flow has had a live one. Without `sent_after`, it

@@ -15,20 +15,21 @@ bool is_usable(Quality quality) { return quality == Quality::good || quality == 
 RegisterBank::RegisterBank(ControlPort& port, const ModbusOptions& options, std::unique_ptr<RegisterLayout> layout)
     : port_(port),
       allow_writes_(options.allow_writes),
-      layout_(layout ? std::move(layout) : default_layout(options.low_word_first)),
+      layout_(layout ? std::move(layout) : default_layout(options.word_order == WordOrder::low_first)),
       image_(port, std::bind_front(&RegisterLayout::holds, layout_.get())) {
     port.subscribe(*this);
     layout_->follow(port.directory());
 }
 
-double RegisterBank::raw_number(const Point& point, const Sample& sample) const {
+double RegisterBank::raw_number(const Point& point, const Sample& sample, Instant now) const {
     const Encoding& encoding = point.encoding;
     if (point.shows == Shows::age_ms)
         return sample.age ? std::ceil(to_ms(*sample.age) / encoding.scale) : traits_of(encoding.type).most;
     if (point.shows == Shows::value) {
         if (point.substitute && !is_usable(sample.quality)) return *point.substitute;
+        if (point.keeps == Keeps::recent && !(point.flow && image_.is_recent(*point.flow, now))) return no_value;
         const std::vector<double>& numbers =
-            point.keeps_last && point.flow ? image_.last_sound(*point.flow) : sample.numbers;
+            point.keeps == Keeps::last_sound && point.flow ? image_.last_sound(*point.flow) : sample.numbers;
         return encoding.raw(numbers.empty() ? no_value : numbers.at(point.variable));
     }
     if (point.shows == Shows::quality) return number(sample.quality);
@@ -51,7 +52,7 @@ Refusal RegisterBank::read(RegisterPlace first, std::span<std::uint16_t> words) 
         const auto flow = format != nullptr && point.variable < format->variables().size() ? point.flow : std::nullopt;
         if (flow != sampled) sample = flow ? image_.sample(*flow, now) : Sample{};
         sampled = flow;
-        const Words held = point.encoding.words_of(raw_number(point, sample));
+        const Words held = point.encoding.words_of(raw_number(point, sample, now));
         for (int i = 0; i < point.encoding.width(); ++i) {
             const int place = point.place.address + i - first.address;
             if (place >= 0 && place < count) words[place] = held.at(i);

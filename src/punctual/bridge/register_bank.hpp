@@ -17,9 +17,13 @@ enum class Refusal : std::uint8_t {
     path_unavailable = 0x0a,
 };
 
+enum class WordOrder : std::uint8_t { high_first, low_first };
+
 struct ModbusOptions {
     bool allow_writes = false;
-    bool low_word_first = false;
+    /// Reads take it to be `high_first` if it is not stated. A write in the wrong order can shut a valve, so whoever
+    /// takes writes must state it: here, or in the rows of their own map.
+    std::optional<WordOrder> word_order;
 };
 
 /// What a plant's registers and bits hold, and what a write to them does. It does no I/O.
@@ -44,7 +48,7 @@ private:
 
     void on_directory(const Directory& directory) override { layout_->follow(directory); }
 
-    [[nodiscard]] double raw_number(const Point& point, const Sample& sample) const;
+    [[nodiscard]] double raw_number(const Point& point, const Sample& sample, Instant now) const;
     /// Nothing unless the words are all of some valves' values, once each.
     [[nodiscard]] std::optional<Written> decode(RegisterPlace first, std::span<const std::uint16_t> words) const;
 

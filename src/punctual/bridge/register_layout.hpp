@@ -24,6 +24,13 @@ struct RegisterPlace {
 /// What a point shows of its flow. `usable` is 1 while the quality is good or degraded.
 enum class Shows : std::uint8_t { value, quality, good, usable, age_ms };
 
+/// Which of a flow's values a point shows.
+enum class Keeps : std::uint8_t {
+    latest,      ///< The latest, whatever its quality.
+    last_sound,  ///< The last that was no fault, however old.
+    recent,      ///< The latest if it is no fault and not too old, and otherwise none.
+};
+
 /// One number in a register map.
 struct Point {
     RegisterPlace place;         ///< Of its first register.
@@ -32,7 +39,7 @@ struct Point {
     Shows shows = Shows::value;
     Encoding encoding;
     std::optional<double> substitute;  ///< The raw number that is shown in place of a value that is not usable.
-    bool keeps_last = false;           ///< Its substitute is the last value that was no fault.
+    Keeps keeps = Keeps::latest;
 };
 
 /// Says which point is where: by the default rule, or by a user's file.
@@ -40,13 +47,14 @@ class RegisterLayout {
 public:
     virtual ~RegisterLayout() = default;
 
-    /// Call it before the others, and at each change of the plant.
+    /// Call this before the other methods, and at each change of the plant.
     virtual void follow(const Directory& directory) = 0;
     [[nodiscard]] virtual bool has_function(int code) const = 0;
     [[nodiscard]] virtual bool has_unit(int unit) const = 0;
     /// The points that have any of these addresses, in order.
     [[nodiscard]] virtual std::vector<Point> read_by(RegisterPlace first, int count) const = 0;
-    /// The same for a write. The caller checks that they are valves' values and fill the addresses exactly.
+    /// The points that a write to these addresses covers. The caller checks that they are valves' values and fill the
+    /// addresses exactly.
     [[nodiscard]] virtual std::vector<Point> written_by(RegisterPlace first, int count) const = 0;
     /// Whether each point that shows one of this flow's numbers can hold it.
     [[nodiscard]] virtual bool holds(FlowId flow, std::span<const double> numbers) const = 0;

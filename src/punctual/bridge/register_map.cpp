@@ -16,8 +16,6 @@ namespace {
 constexpr int flows_per_unit = registers_per_unit / registers_per_flow;
 constexpr int units = (1 << 16) / flows_per_unit;
 
-constexpr Duration age_unit = 10ms;
-
 int unit_index(RegisterPlace place) { return meant_unit(place.unit) - 1; }
 
 /// Which of its flow's values a register belongs to.
@@ -40,7 +38,7 @@ public:
         }
     }
 
-    /// It has no bits, and function 6 would write half a value.
+    /// The default map has no bits, and function 6 would write half a value.
     [[nodiscard]] bool has_function(int code) const override {
         return code == MODBUS_FC_READ_HOLDING_REGISTERS || code == MODBUS_FC_READ_INPUT_REGISTERS ||
                code == MODBUS_FC_WRITE_MULTIPLE_REGISTERS;
@@ -86,7 +84,7 @@ private:
         const std::vector<Variable>& variables = variables_of(flow);
         const ValueType type = variable < variables.size() ? variables[variable].type : ValueType::float32;
         const Encoding encoding{.type = register_type(type), .low_word_first = low_word_first_, .blank = nan_bits};
-        return {place, flow, variable, Shows::value, encoding};
+        return {place, flow, variable, Shows::value, encoding, std::nullopt, Keeps::recent};
     }
 
     static constexpr double nan_bits = 0x7fc0'0000;

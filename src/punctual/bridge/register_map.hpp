@@ -13,6 +13,8 @@ namespace punctual::bridge {
 /// Two for the value, then the quality, then the age.
 inline constexpr int registers_per_flow = 4;
 inline constexpr int value_registers = 2;
+/// What an age register counts.
+inline constexpr Duration age_unit = 10ms;
 
 std::unique_ptr<RegisterLayout> default_layout(bool low_word_first);
 

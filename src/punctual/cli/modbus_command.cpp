@@ -19,8 +19,11 @@ public:
         arguments
             .add("--listen", listen_, "Modbus has no authentication: any other host than loopback exposes the plant")
             .called("[HOST:]PORT");
-        arguments.flag("--allow-writes", options_.allow_writes, "Let every client command valves");
-        arguments.flag("--low-word-first", options_.low_word_first,
+        arguments.flag("--allow-writes", options_.allow_writes,
+                       "Let every client command valves. State their word order too");
+        arguments.flag("--high-word-first", high_word_first_,
+                       "A value's first register is its high word, as mbpoll -B has it. The default for reads");
+        arguments.flag("--low-word-first", low_word_first_,
                        "A value's first register is its low word, as mbpoll without -B has it");
         arguments.add("--map-file", map_file_, "A register map of your own, as CSV, in place of the default one")
             .called("FILE");
@@ -29,6 +32,7 @@ public:
     }
 
     ExitStatus run() override {
+        options_.word_order = stated_word_order();
         const net::Endpoint endpoint = endpoint_option("--listen", listen_).value();
         using Use = LivePlantOptions::Use;
         const client::Access access = plant_.access(options_.allow_writes ? Use::commanding : Use::reading);
@@ -54,14 +58,28 @@ public:
     }
 
 private:
+    [[nodiscard]] std::optional<bridge::WordOrder> stated_word_order() const {
+        if (high_word_first_ && low_word_first_) throw BadInput("give --high-word-first or --low-word-first, not both");
+        if (high_word_first_) return bridge::WordOrder::high_first;
+        if (low_word_first_) return bridge::WordOrder::low_first;
+        if (options_.allow_writes && !map_file_) {
+            throw BadInput(
+                "--allow-writes needs --high-word-first or --low-word-first, whichever your master uses: a value in "
+                "the wrong order can shut a valve. To find out, read a known value from a read-only server");
+        }
+        return std::nullopt;
+    }
+
     LivePlantOptions plant_;
     std::string listen_ = "1502";
     bridge::ModbusOptions options_;
     std::optional<std::filesystem::path> map_file_;
     bool map_ = false;
+    bool high_word_first_ = false;
+    bool low_word_first_ = false;
 };
 
-const Registration<ModbusCommand> registration{"modbus", "Serve a running plant's flows as Modbus TCP registers"};
+const Registration<ModbusCommand> modbus_command{"modbus", "Serve a running plant's flows as Modbus TCP registers"};
 
 }  // namespace
 }  // namespace punctual::cli
