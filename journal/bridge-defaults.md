@@ -34,6 +34,7 @@ Every status is repeated every 2 s, which took 4,080 bytes a second for 60 slow 
 | Drop repeats while the broker lags a little | Not built. A large plant's repeats come 120 at a time, so one batch can fill a link for longer than a reading may wait, and the same flows would always lose |
 | A queue with one repeat for each topic, sent a batch at a time, whose size follows the delay that the last batch caused | **Chosen** |
 
+The first version probed the broker every 10 ms while repeats waited. The probes then took half of the link, and 224 of 239 readings arrived. With one probe for each batch, 240 of 240 did, beside 660 status messages (one run each).
 In the unit test's model, every reading arrives on three narrow links, and every flow still gets repeats. On a wide link with a round trip of 200 ms, 2,400 flows each get at least 19 of their 20.
 
 ## Two sites on one broker

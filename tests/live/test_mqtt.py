@@ -65,7 +65,7 @@ class Mqtt(LiveTest):
         other = self.scratch / "other-state"
         self.start("run", self.scratch / "other", "--state", other)
         eventually(lambda: (other / "clients/operator/credential.pem").exists())
-        bridges = [self.start_bridge_with_its_log(*options) for options in ([], ["--state", str(other)])]
+        bridges = self.start_bridge_with_its_log(), self.start_bridge_with_its_log("--state", str(other))
         for bridge in bridges:
             assert bridge.stderr
             self.assertIn("publishing", bridge.stderr.readline())
