@@ -17,6 +17,7 @@ find_package(Threads REQUIRED)
 find_package(fmt REQUIRED)
 
 punctual_add_folders(src/punctual)
+include(cmake/device_groups.cmake)
 add_library(Punctual::client ALIAS punctual_client)
 
 # Inside another project, as by FetchContent, only what that project links is built.

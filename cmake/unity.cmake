@@ -19,6 +19,12 @@ function(punctual_replaceable)
     endforeach()
 endfunction()
 
+# Makes one group of the given sources of a part, so that a program can link them without the rest of their folders.
+function(punctual_group_apart group part)
+    list(TRANSFORM ARGN REPLACE ".+" "${PROJECT_SOURCE_DIR}/src/punctual/${part}/\\0.cpp" OUTPUT_VARIABLE sources)
+    set_source_files_properties(${sources} TARGET_DIRECTORY punctual_${part} PROPERTIES UNITY_GROUP ${group})
+endfunction()
+
 # Groups the given sources of `target` by folder. A source's name decides its group, so a new file moves no other one
 # until its folder needs a further group. CMake leaves out the sources that have compile options of their own.
 function(punctual_group_sources target)

@@ -83,6 +83,12 @@ class Isolation(unittest.TestCase):
         self.assertIn("ret", found)
         self.assertEqual(found & IO_INSTRUCTIONS, set())
 
+    def test_the_device_program_loads_few_libraries(self) -> None:
+        """A plant runs a thousand of them. cmake/device_groups.cmake keeps the other libraries out."""
+        needed = re.findall(r"NEEDED +lib([\w+-]+)", output("objdump", "-p", self.build.folder / "bin/punctual-device"))
+        self.assertLessEqual({"c"}, set(needed))
+        self.assertLessEqual(set(needed), {"fmt", "nettle", "stdc++", "m", "gcc_s", "c"})
+
     def test_catches_a_library_behind_another(self) -> None:
         self.build.links["punctual_radio"].add("punctual_air")
         self.assertIn("punctual_air", forbidden_libraries(self.build.links, "mesh"))
