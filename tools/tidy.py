@@ -10,7 +10,8 @@ import re
 import shlex
 import subprocess
 import sys
-from collections.abc import Iterator
+import tempfile
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -18,6 +19,12 @@ from pathlib import Path
 SOURCE = Path(__file__).resolve().parents[1]
 BUILD = Path(os.environ.get("BUILD", SOURCE / "build")).resolve()
 GCC_ONLY = {"-Wno-subobject-linkage", "-Wno-shadow", "-Wshadow=local"}
+# These checks judge only the file that clang-tidy is given, or its #include lines, so a group hides or trips them.
+OWN_FILE_CHECKS = "misc-unused-using-decls", "bugprone-suspicious-include"
+MATTERS_TO_THOSE = re.compile(r"\busing\s+(?!namespace\b|enum\b)[^=;]*::[^=;]*;|#\s*include\s*.\S+\.(?!h(pp)?[\">])")
+# The short passes read these once, precompiled.
+COMMON_HEADERS = """algorithm array chrono cmath deque filesystem functional map memory optional ranges set span string
+    unordered_map variant vector fmt/format.h gmock/gmock.h""".split()
 
 
 @dataclass(frozen=True)
@@ -36,8 +43,25 @@ def units() -> Iterator[Unit]:
                    tuple(word for word in words[1:words.index("-o")] if word not in GCC_ONLY))
 
 
-def tidy(file: Path, unit: Unit, *options: str) -> list[str]:
-    return ["clang-tidy", "--quiet", f"--config-file={SOURCE}/.clang-tidy", *options, str(file), "--", *unit.flags]
+def tidy(file: Path, flags: Iterable[str], checks: str = "") -> list[str]:
+    """`checks` changes the list of .clang-tidy."""
+    return ["clang-tidy", "--quiet", f"--config-file={SOURCE}/.clang-tidy", f"--checks={checks}", str(file), "--",
+            *flags]
+
+
+def precompile_common_headers(folder: Path) -> Path:
+    (folder / "common.hpp").write_text("".join(f"#include <{header}>\n" for header in COMMON_HEADERS))
+    subprocess.run(["clang++", "-std=c++20", "-w", "common.hpp", "-o", "common.pch"], cwd=folder, check=True)
+    return folder / "common.pch"
+
+
+def short_pass(source: Path, unit: Unit, precompiled: Path) -> list[str]:
+    """Checks that the source compiles without its group and shadows no name, and runs the checks of its own file."""
+    flags = [flag for flag in unit.flags if not re.match(r"-([OWfg]|pthread)", flag)]
+    flags += ["-Wno-everything", "-Werror=shadow", "-Werror=shadow-field-in-constructor"]
+    if MATTERS_TO_THOSE.search(source.read_text()):
+        return tidy(source, flags, "-*,clang-diagnostic-shadow*," + ",".join(OWN_FILE_CHECKS))
+    return ["clang++", "-fsyntax-only", "-include-pch", str(precompiled), *flags, str(source)]
 
 
 def run(command: list[str]) -> bool:
@@ -51,8 +75,15 @@ def main() -> int:
     known = list(units())
     if unknown := wanted.difference(*(unit.sources for unit in known)):
         sys.exit(f"{BUILD} does not compile {min(unknown)}. Configure it again.")
-    commands = [tidy(source, unit) for unit in known for source in unit.sources if source in wanted]
-    with ThreadPoolExecutor(int(os.environ.get("JOBS", len(os.sched_getaffinity(0))))) as pool:
+    groups = [unit for unit in known if len(unit.sources) > 1 and wanted.issuperset(unit.sources)]
+    commands = [tidy(unit.file, unit.flags, ",".join(f"-{check}" for check in OWN_FILE_CHECKS)) for unit in groups]
+    commands += [tidy(source, unit.flags) for unit in known if unit not in groups
+                 for source in unit.sources if source in wanted]
+    jobs = int(os.environ.get("JOBS", len(os.sched_getaffinity(0))))
+    with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(jobs) as pool:
+        if groups:
+            precompiled = precompile_common_headers(Path(scratch))
+            commands += [short_pass(source, unit, precompiled) for unit in groups for source in unit.sources]
         return 0 if all(list(pool.map(run, commands))) else 1
 
 

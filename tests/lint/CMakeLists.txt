@@ -1,0 +1,1 @@
+punctual_python_tests(lint)
