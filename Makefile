@@ -8,9 +8,13 @@
 export JOBS ?= $(shell nproc)
 # The parts that keep the promises, and those that read users' files.
 SANITIZED := core mesh join manage data_plane scheduler ends wire gateway controller store plant stories garbled
-CTEST := ctest -j $(JOBS) --output-on-failure --no-tests=error --no-label-summary
+SUITES := $(notdir $(wildcard $(SANITIZED:%=tests/%)))
+IDLE := chrt --idle 0
+# Tests that run against the wall clock mostly wait, so ctest is given more places than there are cores.
+CTEST := ctest -j $(shell expr $(JOBS) \* 3 / 2) --output-on-failure --no-tests=error --no-label-summary
 
 .PHONY: build demo test lint sanitize live ctest figures package clean configure test-packages test-programs
+.PHONY: sanitize-programs durations
 .NOTPARALLEL:
 
 build: configure
@@ -19,26 +23,31 @@ build: configure
 demo: build
 	build/bin/punctual run plants/pilot plants/pilot/scenarios/demo.toml
 
-test: lint sanitize live ctest
+test: test-packages configure
+	@tools/stages 'test-programs ctest' 'sanitize-programs sanitize lint'
 
 lint: test-packages configure
-	tools/lint
+	$(IDLE) tools/lint
 
-sanitize: SUITES := $(notdir $(wildcard $(SANITIZED:%=tests/%)))
-sanitize: test-packages
-	cmake -G Ninja -B build-sanitize -DPUNCTUAL_SANITIZE=ON
-	cmake --build build-sanitize -j $(JOBS) --target $(SUITES:%=test_%)
+sanitize: sanitize-programs
 	$(CTEST) --test-dir build-sanitize -L "^($$(echo $(SUITES) | tr ' ' '|'))$$" -LE python
 
-# Apart from the rest, so that no simulation runs beside them.
+sanitize-programs: test-packages
+	cmake -G Ninja -B build-sanitize -DPUNCTUAL_SANITIZE=ON
+	$(IDLE) cmake --build build-sanitize -j $(JOBS) --target $(SUITES:%=test_%) -- -k 0
+
 live: test-programs
 	$(CTEST) --test-dir build -L '^live$$'
 
 ctest: test-programs
-	$(CTEST) --test-dir build -LE '^live$$'
+	$(CTEST) --test-dir build
 
 test-programs: test-packages configure
-	cmake --build build -j $(JOBS)
+	cmake --build build -j $(JOBS) -- -k 0
+
+# After `make test`, keeps the times of its slow tests, by which a new build folder starts the longest first.
+durations:
+	awk 'NF == 3 && $$3 >= 10 { print $$1, 1, int($$3) }' build/Testing/Temporary/CTestCostData.txt | sort > tests/durations.txt
 
 figures: build
 	tools/install-packages packages-test.txt

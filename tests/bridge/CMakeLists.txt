@@ -1,1 +1,1 @@
-punctual_tests(bridge punctual_bridge punctual_swarm)
+punctual_tests(bridge punctual_bridge punctual_swarm REAL_TIME)

@@ -1,2 +1,1 @@
-punctual_python_tests(cases PROCESSORS 5)
-punctual_start_first(cases.test_cases cases.test_changing_plans cases.test_known_seeds cases.test_large_sites)
+punctual_python_tests(cases CORES 5)

@@ -1,1 +1,1 @@
-punctual_tests(host punctual_host)
+punctual_tests(host punctual_host REAL_TIME)

@@ -1,1 +1,1 @@
-punctual_python_tests(install RUN_SERIAL ON TIMEOUT 600)
+punctual_python_tests(install REAL_TIME TIMEOUT 600)

@@ -8,11 +8,13 @@ import subprocess
 import time
 from pathlib import Path
 
+from cores import reserves_cores
 from live_plant import GATEWAYS, ServingTest, children_of, eventually, rows, state_of
 from program import SOURCE
 
 
 class UnderRun(ServingTest):
+    @reserves_cores(4)
     def test_the_pilot_keeps_its_loops(self) -> None:
         self.plant = SOURCE / "plants/pilot"
         self.scenario.write_text("duration_s = 43\nscore = [24, 40]\n")

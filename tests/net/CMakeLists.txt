@@ -1,1 +1,1 @@
-punctual_tests(net punctual_net)
+punctual_tests(net punctual_net REAL_TIME)

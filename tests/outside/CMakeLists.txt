@@ -3,4 +3,4 @@ add_executable(outside_client main.cpp own_controller.cpp own_device.cpp own_his
     own_modbus_client.cpp own_sleeper.cpp)
 target_link_libraries(outside_client PRIVATE Punctual::client fmt::fmt PkgConfig::modbus)
 
-punctual_python_tests(outside RUN_SERIAL TRUE TIMEOUT 300)
+punctual_python_tests(outside REAL_TIME TIMEOUT 300)

@@ -1,2 +1,2 @@
-punctual_tests(page punctual_page punctual_sim)
-punctual_python_tests(page RUN_SERIAL ON)
+punctual_tests(page punctual_page punctual_sim REAL_TIME)
+punctual_python_tests(page REAL_TIME CORES 2)

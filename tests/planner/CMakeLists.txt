@@ -1,3 +1,2 @@
 punctual_tests(planner punctual_planner)
-punctual_python_tests(planner)
-punctual_start_first(planner.test_sizing)
+punctual_python_tests(planner CORES 2)

@@ -1,3 +1,2 @@
-# It builds the last release first, which takes the whole machine.
-punctual_python_tests(release RUN_SERIAL ON TIMEOUT 1800
-    ENVIRONMENT_MODIFICATION PYTHONPATH=path_list_append:${PROJECT_SOURCE_DIR}/tests/live)
+# The cores are for building the last release.
+punctual_python_tests(release REAL_TIME CORES 6 TIMEOUT 1800 IMPORTS live)

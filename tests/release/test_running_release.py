@@ -24,8 +24,11 @@ def setUpModule() -> None:
         raise unittest.SkipTest("this copy of the source has no history, from which to build the release")
     FOLDER.mkdir(exist_ok=True)
     subprocess.run(["tar", "-x", "-C", FOLDER], input=archive.stdout, check=True)
-    subprocess.run(["cmake", "-G", "Ninja", "-B", "build"], cwd=FOLDER, stdout=subprocess.DEVNULL, check=True)
-    subprocess.run(["ninja", "--quiet", "-C", "build", "bin/punctual"], cwd=FOLDER, check=True)
+    quick = Path(__file__).with_name("quick_build.cmake")
+    subprocess.run(["cmake", "-G", "Ninja", "-B", "build", f"-DCMAKE_PROJECT_Punctual_INCLUDE={quick}"], cwd=FOLDER,
+                   stdout=subprocess.DEVNULL, check=True)
+    subprocess.run(["chrt", "--idle", "0", "ninja", "--quiet", "-j", os.environ["PUNCTUAL_JOBS"], "-C", "build",
+                    "bin/punctual"], cwd=FOLDER, check=True)
 
 
 class RunningRelease(ServingTest):

@@ -1,1 +1,1 @@
-punctual_tests(store punctual_store)
+punctual_tests(store punctual_store REAL_TIME)
