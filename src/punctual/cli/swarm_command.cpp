@@ -22,6 +22,9 @@ public:
         arguments.add("--count", count_, "How many seeds to run").between(1, 1e9).called("N");
         arguments.add("--jobs", jobs_, "How many to run at once").between(1, 1024).called("N");
         arguments.add("--seed", seed_, "Replay this one seed, and show its plant, faults and report").called("N");
+        arguments.add("--luck", luck_, "Keep each seed's plant and faults, and draw the chance in its run anew")
+            .between(0, 1e6)
+            .called("N");
         arguments.add("--record", record_, "With --seed, write its record to this folder").called("DIR");
         arguments.add("--linger", linger_s_, "Go on for this much longer, to see whether late flows ever return")
             .between(0, 86400)
@@ -53,6 +56,7 @@ private:
         for (std::uint64_t turn = next_++; turn < count_; turn = next_++) {
             const std::uint64_t seed = from_ + turn;
             swarm::Trial trial = swarm::draw_trial(seed);
+            trial.scenario.seed += luck_ << 40;  // Above the bits in which seeds and calm runs differ.
             trial.options.record = record_;
             trial.linger = std::chrono::seconds(linger_s_);
             trial.scenario.duration += trial.linger;
@@ -69,7 +73,9 @@ private:
         if (seed_) fmt::print("{}\n", outcome.report.text);
         if (outcome.failures.kinds.empty()) return;
         const std::string linger = linger_s_ > 0 ? fmt::format(" --linger {}", linger_s_) : "";
-        fmt::print("FAILED, replay with: punctual swarm --seed {}{}\n{}", seed, linger, outcome.failures.text());
+        const std::string luck = luck_ > 0 ? fmt::format(" --luck {}", luck_) : "";
+        fmt::print("FAILED, replay with: punctual swarm --seed {}{}{}\n{}", seed, luck, linger,
+                   outcome.failures.text());
         std::fflush(stdout);
     }
 
@@ -77,6 +83,7 @@ private:
     std::uint64_t count_ = 100;
     std::uint64_t jobs_ = std::max(1U, std::thread::hardware_concurrency());
     std::optional<std::uint64_t> seed_;
+    std::uint64_t luck_ = 0;
     std::optional<std::filesystem::path> record_;
     std::uint64_t linger_s_ = 0;
     bool json_ = false;
