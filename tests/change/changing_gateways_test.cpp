@@ -85,7 +85,7 @@ TEST_F(CheckpointsOfALeaver, ReachTheGatewayThatNeverHadThem) {
     EXPECT_EQ(given.size(), flows.size());
 }
 
-/// `PUNCTUAL_STORY_SEED` gives further sets of runs.
+/// `PUNCTUAL_SEED` gives further sets of runs.
 class ChangingGatewaysUnderFaults : public ChangingGateways, public testing::WithParamInterface<int> {
 protected:
     static constexpr Duration calm_from = 75s;

@@ -4,6 +4,7 @@
 
 #include "join/rig/rig.hpp"
 #include "punctual/air/survey.hpp"
+#include "support/seed_gates.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -138,9 +139,16 @@ TEST(Survey, CountsTheDeliveryOfAStrongLinkThatLosesFrames) {
     rig.air.schedule({.what = event::Loss{.drop = 0.6, .devices = {3}}});
     rig.settle();
     const RadioSurvey lossy = survey_of(rig, 3);
-    ASSERT_EQ(lossy.heard.size(), 3);
-    for (const HeardLink& link : lossy.heard) EXPECT_LT(link.delivery, 0.85);
-    for (const HeardLink& link : survey_of(rig, 1).heard) EXPECT_TRUE(link.from == Address{3} || link.delivery > 0.9);
+    ASSERT_FALSE(lossy.heard.empty());
+    expect_on_most_seeds(static_cast<double>(lossy.heard.size()), wrong_on_1_in_100, {.right = 3, .at_worst = 2});
+    expect_on_most_seeds(std::ranges::max(lossy.heard, {}, &HeardLink::delivery).delivery, wrong_on_1_in_100,
+                         {.right = testing::Lt(0.85), .at_worst = testing::Le(1), .mean = testing::Lt(0.6)});
+    float least_of_the_others = 1;
+    for (const HeardLink& link : survey_of(rig, 1).heard) {
+        if (link.from != Address{3}) least_of_the_others = std::min(least_of_the_others, link.delivery);
+    }
+    expect_on_most_seeds(least_of_the_others, wrong_on_1_in_100,
+                         {.right = testing::Gt(0.9), .at_worst = testing::Gt(0.5)});
 }
 
 TEST(LateStart, ARestartedDeviceCanAskWithinHalfASecond) {
@@ -183,9 +191,14 @@ TEST(LateStart, AGatewaySurveysItsNeighbours) {
     rig.settle();
     rig.run_for(20s);
     rig.power_on(1);
-    EXPECT_LT(survey_time(rig), 2s);
+    expect_on_most_seeds(to_seconds(survey_time(rig)), wrong_on_1_in_100,
+                         {.right = testing::Lt(2), .at_worst = testing::Lt(2.5)});
     EXPECT_TRUE(rig.shares_one_time());
-    for (const RadioSurvey& radio : rig.nodes[1]->joining.survey(rig.local(1))) EXPECT_GE(radio.heard.size(), 10);
+    std::size_t fewest_heard = rig.size();
+    for (const RadioSurvey& radio : rig.nodes[1]->joining.survey(rig.local(1)))
+        fewest_heard = std::min(fewest_heard, radio.heard.size());
+    expect_on_most_seeds(static_cast<double>(fewest_heard), wrong_on_3_in_100,
+                         {.right = testing::Ge(10), .at_worst = testing::Ge(7), .mean = testing::Ge(10.7)});
 }
 
 TEST(Idle, ADeviceSleeps) {

@@ -114,7 +114,7 @@ TEST(JoinFuzz, NeighboursAndPeersThatSayAnythingBringNoNodeDown) {
     const char* corpus = std::getenv("PUNCTUAL_FUZZ_CORPUS");
     JoinTally total;
     for (std::uint64_t count = 0; count < 100; ++count) {
-        Random random(Rig::usual_seed(), count);
+        Random random(first_seed(), count);
         const Buffer input = random_input(random);
         if (corpus != nullptr) {
             std::ofstream file(std::filesystem::path(corpus) / std::to_string(count), std::ios::binary);

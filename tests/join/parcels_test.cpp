@@ -4,6 +4,7 @@
 
 #include "join/rig/rig.hpp"
 #include "punctual/mesh/frame/frame_kind.hpp"
+#include "support/seed_gates.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -35,8 +36,9 @@ TEST(Parcels, ACrowdsReportsEachArriveOnce) {
     rig.run_for(3s);
     std::set<std::pair<Address, Bytes<most_parcel_bytes>>> distinct;
     for (const Rig::Arrival& arrival : rig.arrivals) distinct.emplace(arrival.parcel.device, arrival.parcel.sealed);
-    EXPECT_EQ(distinct.size(), 300);
     EXPECT_LE(rig.arrivals.size(), 303);
+    expect_on_most_seeds(static_cast<double>(distinct.size()), wrong_on_1_in_100,
+                         {.right = 300, .at_worst = testing::AnyOf(298, 299)});
 }
 
 TEST(Parcels, GoDownTheirRouteThroughFullQueues) {

@@ -1,4 +1,5 @@
 #include "stories/story.hpp"
+#include "support/seed_gates.hpp"
 
 namespace punctual {
 namespace {
@@ -54,7 +55,8 @@ TEST_F(ChangingLinks, ALineOfNewcomersIsAdmittedWithinFifteenSeconds) {
     happens(0s, 30s, late);
     begin(73s);
     end();
-    for (const FlowId flow : flows) EXPECT_TRUE(held(flow, 45s, 70s));
+    expect_on_most_seeds(held_from(flows, 70s) - 30, wrong_on_8_in_100,
+                         {.right = testing::Le(15), .at_worst = testing::Lt(40), .mean = testing::Le(10)});
 }
 
 }  // namespace

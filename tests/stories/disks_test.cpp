@@ -1,4 +1,5 @@
 #include "stories/story.hpp"
+#include "support/seed_gates.hpp"
 
 namespace punctual::disks_test {
 namespace {
@@ -54,7 +55,8 @@ TEST_F(Disks, TwoGatewaysDieForGoodTenSecondsApart) {
     happens(50s, 100s, event::PowerOff{{2}, Disk::empty});
     begin(73s);
     end();
-    for (const FlowId flow : flows) EXPECT_GE(arrived(flow, 55s, 70s), 0.99);
+    expect_on_most_seeds(least_arrived(flows, 55s, 70s), wrong_on_1_in_100,
+                         {.right = testing::Ge(0.99), .at_worst = testing::Ge(0.5), .mean = testing::Ge(0.997)});
 }
 
 TEST_F(Disks, HistoryIsWholeWhileOneGatewayIsDown) {

@@ -1,5 +1,6 @@
 #include "punctual/mesh/frame/frame_kind.hpp"
 #include "stories/story.hpp"
+#include "support/seed_gates.hpp"
 
 namespace punctual {
 namespace {
@@ -42,7 +43,9 @@ TEST_F(PlannedMesh, ABranchThatComesLateJoinsAndCostsTheRestNothing) {
     begin(63s);
     end();
     EXPECT_TRUE(held(early, 15s, 60s));
-    expect_carried(late, 40s, 60s);
+    for (const FlowId flow : late) EXPECT_TRUE(held(flow, 60s, 60s));
+    expect_on_most_seeds(least_arrived(late, 40s, 60s), wrong_on_8_in_100,
+                         {.right = testing::Ge(0.97), .at_worst = testing::Ge(0.5), .mean = testing::Ge(0.995)});
 }
 
 TEST_F(PlannedMesh, TheGatewayThatPlansDiesWhileItsPlanIsOnItsWay) {

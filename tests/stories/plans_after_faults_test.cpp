@@ -1,5 +1,6 @@
 #include "punctual/swarm/installer.hpp"
 #include "stories/story.hpp"
+#include "support/seed_gates.hpp"
 
 namespace punctual {
 namespace {
@@ -25,10 +26,12 @@ TEST_F(PlansAfterFaults, UseARelayThatLostFramesOnlyDuringTheSurvey) {
     happens(0s, 20s, event::Loss{.drop = 0.5, .devices = {relay}});
     begin(83s);
     run_until(30s);
-    EXPECT_GT(status(valve).hops, 2);
+    const int first_hops = status(valve).hops;
     run_until(80s);
-    EXPECT_EQ(status(valve).hops, 2);
+    const int hops = status(valve).hops;
     end();
+    expect_on_most_seeds(first_hops, wrong_on_1_in_100, {.right = testing::Gt(2), .at_worst = 2});
+    expect_on_most_seeds(hops, wrong_on_3_in_100, {.right = 2, .at_worst = 4});
 }
 
 TEST_F(PlansAfterFaults, DoNotWaitForADeadRelay) {

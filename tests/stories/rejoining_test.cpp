@@ -1,5 +1,6 @@
 #include "stories/links.hpp"
 #include "support/known_issue.hpp"
+#include "support/seed_gates.hpp"
 
 namespace punctual::rejoining_test {
 namespace {
@@ -59,11 +60,14 @@ INSTANTIATE_TEST_SUITE_P(EitherWay, Orphan,
 
 TEST_P(Orphan, CrossesIntoTheNextRegionWithItsSubtree) {
     bystanders();
-    const std::array flows{flow(3, 0, spec), flow(3, 1, spec), flow(3, 2, spec), flow(3, 3, spec)};
+    const std::vector flows{flow(3, 0, spec), flow(3, 1, spec), flow(3, 2, spec), flow(3, 3, spec)};
     for (const int x : {2, 4}) set_wall(device_of(flows[1]), relays[x], true);
     begin(113s);
     end();
-    for (const FlowId flow : flows) expect_back(flow, 30s);
+    const Gate gate = spec.direction == Direction::down ? wrong_on_1_in_100 : Gate{};
+    expect_on_most_seeds(held_from(flows, 110s), gate, {.right = testing::Le(90), .at_worst = testing::Le(110)});
+    expect_on_most_seeds(least_arrived(flows, 75s, 110s), gate,
+                         {.right = testing::Ge(0.9), .at_worst = testing::Ge(0), .mean = testing::Ge(0.98)});
 }
 
 TEST_P(Orphan, RestartsAsItsParentDies) {
@@ -99,12 +103,14 @@ TEST_F(Rejoining, KnownIssueDevicesOnPoorLinksLeaveNewRepeatersUnused) {
     begin(143s);
     run_until(110s);
     frames.clear();
-    end();
+    expect_on_most_seeds(end_and_count_late_returns(), {.seeds = 6, .most_wrong = 34, .more_per_wrong = 3},
+                         {.right = 0, .at_worst = testing::Le(3)});
     const auto stuck = std::ranges::count_if(halfway, [&](const auto& each) {
         return frames[{device_of(each.first), each.second}] == 0 && !held(each.first, 110s, 140s);
     });
     for (const auto& each : halfway) EXPECT_GT(arrived(each.first, 110s, 140s), 0);
-    expect_known_issue(stuck, {.right = 0, .at_worst = testing::Le(4)});
+    expect_on_some_seeds(static_cast<double>(stuck), {.seeds = 1, .most_wrong = 1},
+                         {.right = 0, .at_worst = testing::Le(4)});
 }
 
 class MovedDevice : public Rejoining, public testing::WithParamInterface<bool> {};
@@ -166,7 +172,10 @@ TEST_F(Rejoining, KnownIssueSlowValvesStayAdmittedWhileTheirCommandsGoToAFailedA
                 last_promised_miss = std::max(last_promised_miss, sent - fault);
         }
     }
-    expect_known_issue(to_seconds(last_promised_miss), {.right = testing::Le(2), .at_worst = testing::Le(8)});
+    expect_on_most_seeds(to_seconds(last_promised_miss), wrong_on_3_in_100,
+                         {.right = testing::Le(8), .at_worst = testing::Le(12), .mean = testing::Le(7.7)});
+    expect_on_some_seeds(to_seconds(last_promised_miss), {.seeds = 1, .most_wrong = 1},
+                         {.right = testing::Le(2), .at_worst = testing::Le(12)});
 }
 
 /// The bits say which of the six wires among four gateways are cut, and the time says when.

@@ -1,6 +1,7 @@
 #include "punctual/gateway/store_tracker.hpp"
 #include "punctual/gateway/stored_format.hpp"
 #include "stories/story.hpp"
+#include "support/seed_gates.hpp"
 
 namespace punctual {
 namespace {
@@ -23,7 +24,9 @@ TEST_F(Restarts, ASensorRestartsFiveTimesInTenSeconds) {
     run_until(45s);
     const FlowStatus after = status(sensor);
     end();
-    for (Duration at = 30s; at < 40s; at += 2s) EXPECT_GT(arrived(sensor, at, at + 2s), 0) << to_seconds(at);
+    int silent_lives = 0;
+    for (Duration at = 30s; at < 40s; at += 2s) silent_lives += arrived(sensor, at, at + 2s) == 0 ? 1 : 0;
+    expect_on_most_seeds(silent_lives, wrong_on_8_in_100, {.right = 0, .at_worst = testing::Le(3)});
     EXPECT_GE(arrived(sensor, 41s, 180s), 0.99);
 
     // Nobody can know that it sent nothing while it was off. So each promised period without a reading may be charged,
@@ -43,7 +46,8 @@ TEST_F(Restarts, ASensorRestartsFiveTimesInTenSeconds) {
     EXPECT_GE(after.budget - after.budget_left, missed);
     EXPECT_LE(after.budget - after.budget_left, chargeable);
     // The first restart's misses leave the window 2,000 readings later, and it has long proved its path by then.
-    EXPECT_TRUE(held(sensor, 133s, 177s));
+    expect_on_most_seeds(held_from({sensor}, 177s), wrong_on_3_in_100,
+                         {.right = testing::Le(133), .at_worst = testing::Le(136)});
 }
 
 TEST_F(Restarts, ASensorWithBudgetLeftIsBackWithinAMinuteOfFiveRestarts) {

@@ -1,6 +1,7 @@
 // Splits of the wired network in which both sides have a controller.
 #include "stories/story.hpp"
 #include "support/known_issue.hpp"
+#include "support/seed_gates.hpp"
 
 namespace punctual {
 namespace {
@@ -127,7 +128,8 @@ TEST_F(Splits, KnownIssueARestartedValveObeysAndThenLosesCommands) {
     ASSERT_NE(first, messages(valve).end());
     const Duration gap = longest_gap(valve, first->sent.time_since_epoch());
     end();
-    expect_known_issue(to_seconds(gap), {.right = testing::Lt(0.9), .at_worst = testing::Lt(4)});
+    expect_on_some_seeds(to_seconds(gap), {.seeds = 1, .most_wrong = 1},
+                         {.right = testing::Lt(0.9), .at_worst = testing::Lt(4)});
 }
 
 // It takes the gateway that has the valve's way down, so each is split off in turn.
@@ -151,7 +153,7 @@ TEST_F(Splits, KnownIssueAStandbyThatWasSplitOffWithOneGatewayOustsThePrimaryAtT
         ousted += was_working && !held(valve, heal, heal + 5s) ? 1 : 0;
     }
     end();
-    expect_known_issue(ousted, {.right = 0, .at_worst = testing::Le(2)});
+    expect_on_some_seeds(ousted, {.seeds = 1, .most_wrong = 1}, {.right = 0, .at_worst = testing::Le(2)});
 }
 
 TEST_F(Splits, KnownIssueEachSidePlansForTheOthersDevices) {

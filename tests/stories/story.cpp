@@ -1,6 +1,6 @@
 #include "stories/story.hpp"
 
-#include <cstdlib>
+#include "support/first_seed.hpp"
 
 namespace punctual {
 
@@ -9,9 +9,7 @@ Story::Story() {
     radio.path_loss_exponent = 8;
     radio.shadowing_db = 0;
     radio.channel_spread_db = 1;
-    // NOLINTNEXTLINE(concurrency-mt-unsafe): the stories run on one thread.
-    if (const char* seed = std::getenv("PUNCTUAL_STORY_SEED")) trial.scenario.seed = std::stoull(seed);
-    // NOLINTNEXTLINE(concurrency-mt-unsafe): likewise.
+    trial.scenario.seed = first_seed();
     random = Random(trial.scenario.seed);
     trial.options.taps.push_back(this);
     trial.options.row_sinks.push_back(this);
@@ -60,8 +58,20 @@ sim::Simulation& Story::begin(Duration duration) {
 }
 
 swarm::Outcome Story::end() {
-    swarm::Outcome outcome = run_->finish();
+    swarm::Outcome outcome = finish();
     EXPECT_EQ(outcome.failures.text(), "");
+    return outcome;
+}
+
+double Story::end_and_count_late_returns() {
+    swarm::Failures failures = finish().failures;
+    const auto late = failures.kinds.extract("not_readmitted");
+    EXPECT_EQ(failures.text(), "");
+    return late ? static_cast<double>(late.mapped().count) : 0;
+}
+
+swarm::Outcome Story::finish() {
+    swarm::Outcome outcome = run_->finish();
     report_ = outcome.report.text;
     return outcome;
 }
@@ -87,6 +97,12 @@ double Story::arrived(FlowId flow, Duration from, Duration until, swarm::Party i
     return handed_over / std::max(sent, 1.0);
 }
 
+double Story::least_arrived(const std::vector<FlowId>& flows, Duration from, Duration until) const {
+    double least = 1;
+    for (const FlowId flow : flows) least = std::min(least, arrived(flow, from, until));
+    return least;
+}
+
 testing::AssertionResult Story::held(FlowId flow, Duration from, Duration until) const {
     std::string state = "pending";
     std::string story = builder_.plant.directory.flows.at(number(flow)).name;
@@ -97,6 +113,18 @@ testing::AssertionResult Story::held(FlowId flow, Duration from, Duration until)
         }
     }
     return testing::AssertionResult(state == "admitted") << story;
+}
+
+double Story::held_from(const std::vector<FlowId>& flows, Duration until) const {
+    Duration latest{};
+    for (const FlowId flow : flows) {
+        Duration from = until;
+        for (const Change& change : changes_.at(flow)) {
+            if (change.at <= until) from = change.state == "admitted" ? std::min(from, change.at) : until;
+        }
+        latest = std::max(latest, from);
+    }
+    return to_seconds(latest);
 }
 
 FlowStatus Story::status(FlowId flow) { return run_->simulation().controller().controller().status(flow); }

@@ -36,14 +36,19 @@ protected:
     void run_until(Duration time) { run_->simulation().run_until(TrueTime{time}); }
     /// Expects every promise to have been kept.
     swarm::Outcome end();
+    /// Like `end`, but counts the flows that break the rule `not_readmitted`, for a gate on seeds to judge.
+    double end_and_count_late_returns();
 
     [[nodiscard]] std::size_t device_of(FlowId flow) const;
     [[nodiscard]] const std::vector<swarm::Ledger::Message>& messages(FlowId flow) const;
     /// The share that was handed over, of what a controller or device sent in this time.
     [[nodiscard]] double arrived(FlowId flow, Duration from, Duration until,
                                  swarm::Party issuer = swarm::Party::primary) const;
+    [[nodiscard]] double least_arrived(const std::vector<FlowId>& flows, Duration from, Duration until) const;
     /// Whether it was admitted throughout.
     [[nodiscard]] testing::AssertionResult held(FlowId flow, Duration from, Duration until) const;
+    /// The second from which all were admitted without a break until `until`, or `until` itself if one was marked then.
+    [[nodiscard]] double held_from(const std::vector<FlowId>& flows, Duration until) const;
     [[nodiscard]] FlowStatus status(FlowId flow);
     [[nodiscard]] swarm::CheckedRun& run() { return *run_; }
 
@@ -59,6 +64,7 @@ private:
 
     /// Shows the report of a story that has failed.
     void TearDown() override;
+    swarm::Outcome finish();
     static Position at_steps(double x, double y);
     void add(const StatusRow& row) override;
     void add(const MessageRow& /*row*/) override {}

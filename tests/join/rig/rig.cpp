@@ -48,11 +48,6 @@ Rig::Rig(Plant given, std::uint64_t seed)
     for (std::size_t node = 0; node < size(); ++node) power_on(node);
 }
 
-std::uint64_t Rig::usual_seed() {
-    const char* given = std::getenv("PUNCTUAL_JOIN_SEED");
-    return given != nullptr ? std::stoull(given) : 1;
-}
-
 std::vector<std::size_t> Rig::settle() {
     run_until([&] { return all_surveyed(); }, 10min);
     give_plans();

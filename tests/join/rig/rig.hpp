@@ -8,6 +8,7 @@
 #include "punctual/air/air.hpp"
 #include "punctual/core/random.hpp"
 #include "punctual/mesh/join/joining.hpp"
+#include "support/first_seed.hpp"
 
 namespace punctual::mesh {
 
@@ -36,9 +37,7 @@ public:
     };
 
     /// Every node has power from time 0.
-    explicit Rig(Plant given, std::uint64_t seed = usual_seed());
-    /// 1, unless PUNCTUAL_JOIN_SEED gives another.
-    static std::uint64_t usual_seed();
+    explicit Rig(Plant given, std::uint64_t seed = first_seed());
 
     void run_for(Duration duration);
     /// How long it took, or `limit` if it did not come true.
