@@ -1,33 +1,39 @@
 """Plays the small plants of this folder on many seeds."""
-import json
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 from program import ProgramTest
-from seed_search import play_all
+from seed_gates import first_seeds, play_all
 
 CASES = Path(__file__).resolve().parent
-SEEDS = range(1, 21)
+
+Report = dict[str, Any]
+
+
+def share(report: Report) -> float:
+    return float(report["promised_share"])
+
+
+def on_time_share(report: Report) -> float:
+    return float(report["on_time_share"])
+
+
+def valves_share(report: Report) -> float:
+    return float(report["by_priority"]["0"])
+
+
+def lesser_share(report: Report) -> float:
+    """The share of all flows or of the valves, whichever is less."""
+    return min(share(report), valves_share(report))
 
 
 class CaseTest(ProgramTest):
-    options: tuple[str, ...] = ()
+    def report(self, case: str | Path, seed: int) -> Report:
+        return self.simulate(CASES / case, CASES / case / "scenarios/s.toml", seed)
 
-    def report(self, plant: Path, seed: int) -> dict[str, Any]:
-        report: dict[str, Any] = json.loads(
-            self.punctual("sim", plant, plant / "scenarios/s.toml", f"--seed={seed}", "--json", *self.options))
-        self.assertEqual(report["broken"], {}, f"seed {seed}")
-        return report
+    def play(self, case: str, measure: Callable[[Report], float]) -> Callable[[int], float]:
+        return lambda seed: measure(self.report(case, seed))
 
-    def reports(self, plant: Path) -> list[dict[str, Any]]:
-        """One for each of the seeds, which run side by side."""
-        return play_all(lambda seed: self.report(plant, seed), SEEDS)
-
-    def expect(self, case: str | Path, share: float = 0, valves: float = 0, median_under_ms: float = 0) -> None:
-        for seed, report in zip(SEEDS, self.reports(CASES / case), strict=True):
-            with self.subTest(seed=seed):
-                self.assertGreaterEqual(report["promised_share"], share)
-                if valves:
-                    self.assertGreaterEqual(report["by_priority"]["0"], valves)
-                if median_under_ms:
-                    self.assertLess(report["delay_ms"]["p50"], median_under_ms)
+    def expect_promises_kept(self, case: str | Path) -> None:
+        play_all(lambda seed: self.report(case, seed), first_seeds(20))

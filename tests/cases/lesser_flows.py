@@ -25,7 +25,7 @@ class Plant:
     events: list[dict[str, Any]] = field(default_factory=list)
 
     def write(self, folder: Path, with_lesser: bool = True) -> Path:
-        (folder / "scenarios").mkdir(parents=True)
+        (folder / "scenarios").mkdir(parents=True, exist_ok=True)
         (folder / "plant.toml").write_text(f"[radio]\nshadowing_db = 0\n{self.radio}\n")
         places = [f"G{n},gateway,0,{y}" for n, y in enumerate((0, 4, -4), 1)]
         places += [f"D{n},sensor,{n * self.metres},0" for n in range(1, self.devices + 1)]

@@ -5,7 +5,7 @@ import random
 from pathlib import Path
 
 from program import SOURCE, ProgramTest
-from seed_search import play_all
+from seed_gates import play_all
 
 PILOT = SOURCE / "plants/pilot"
 

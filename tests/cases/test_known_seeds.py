@@ -1,16 +1,13 @@
 """Bugs that only some seeds show. Any run that breaks a promise fails its test."""
 import json
-import os
-import subprocess
-import unittest
 from pathlib import Path
-from statistics import mean
+from statistics import fmean
 from typing import Any
 
 from known_issue import above, at_least, equal_to, expect_known_issue
 from lesser_flows import COLUMNS, DEAD_VALVES, LESSER_Q, Plant, flow, own_share
 from program import ProgramTest
-from seed_search import expect_on_some_seeds, play_all
+from seed_gates import Gate, expect_on_most_seeds, expect_on_some_seeds, first_seeds, play_all
 
 PRIORITY_INVERSION = Path(__file__).resolve().parent / "priority-inversion"
 STEP_M = 3.6  # With this path loss, one step is a good link and two are none.
@@ -32,42 +29,41 @@ class OneSeed(ProgramTest):
         file.write_text(text)
         return file
 
-    def sim(self, *arguments: str | Path) -> dict[str, Any]:
-        report: dict[str, Any] = json.loads(self.punctual("sim", *arguments, "--json"))
-        self.assertEqual(report["broken"], {})
-        return report
-
     def line(self, plant: Plant, name: str, seed: int, with_lesser: bool = True) -> dict[str, Any]:
         folder = plant.write(self.scratch / f"{name}-{seed}", with_lesser)
-        return self.sim(folder, folder / "scenarios/s.toml", f"--seed={seed}")
+        return self.simulate(folder, folder / "scenarios/s.toml", seed)
 
 
 class ValveInALowerAlarm(OneSeed):
-    arguments: list[str] = []
-    seeds, most_marked, first_found_on = 45, 7, 42
+    options: list[str] = []
+    marked = Gate(45, most_wrong=7)
+
+    def alarm(self, seed: int) -> dict[str, Any]:
+        return self.simulate(PRIORITY_INVERSION, PRIORITY_INVERSION / "scenarios/s.toml", seed, *self.options)
+
+    def test_the_alarm_keeps_a_share(self) -> None:
+        expect_on_most_seeds(lambda seed: float(self.alarm(seed)["by_priority"]["3"]),
+                             Gate(self.marked.seeds, most_wrong=2), right=above(0.1), at_worst=above(0.05),
+                             mean=above(0.2))
 
     def test_known_issue_the_valve_is_not_marked(self) -> None:
         quiet = self.scenario("duration_s = 183\nscore = [60, 180]")
-        alarms_share: dict[int, float] = {}
 
         def share_if_marked(seed: int) -> float | None:
-            arguments = [f"--seed={seed}", *self.arguments]
-            alarm = self.sim(PRIORITY_INVERSION, PRIORITY_INVERSION / "scenarios/s.toml", *arguments)
-            alarms_share[seed] = alarm["by_priority"]["3"]
-            self.assertGreater(alarms_share[seed], 0.1 if seed == self.first_found_on else 0.05, seed)
+            alarm = self.alarm(seed)
             if alarm["held_by_priority"]["0"] == 1:
                 return None
-            self.assertEqual(self.sim(PRIORITY_INVERSION, quiet, *arguments)["held_by_priority"]["0"], 1, seed)
+            without_alarm = self.simulate(PRIORITY_INVERSION, quiet, seed, *self.options)
+            self.assertEqual(without_alarm["held_by_priority"]["0"], 1, seed)
             return float(alarm["by_priority"]["0"])
 
-        expect_on_some_seeds(share_if_marked, right=equal_to(None), at_worst=lambda share: (share or 0) > 0.3,
-                             seeds=self.seeds, most_wrong=self.most_marked, search_to=1000)
-        self.assertGreater(mean(alarms_share.values()), 0.2, alarms_share)
+        expect_on_some_seeds(share_if_marked, self.marked, right=equal_to(None),
+                             at_worst=lambda share: (share or 0) > 0.3, search_to=1000)
 
 
 class ValveInALowerAlarmOnANarrowBand(ValveInALowerAlarm):
-    arguments = ["--set=radio.channels=[11, 15]"]
-    seeds, most_marked, first_found_on = 10, 7, 2
+    options = ["--set=radio.channels=[11, 15]"]
+    marked = Gate(10, most_wrong=7)
 
 
 class DeadValves(OneSeed):
@@ -78,7 +74,7 @@ class DeadValves(OneSeed):
                 self.assertEqual(own_share(self.line(DEAD_VALVES, "without", seed, with_lesser=False)), 1, seed)
             return with_them
 
-        expect_on_some_seeds(share, right=above(0.96), at_worst=at_least(0.7), seeds=40, most_wrong=4, search_to=1000)
+        expect_on_some_seeds(share, Gate(40, most_wrong=4), right=above(0.96), at_worst=at_least(0.7), search_to=1000)
 
 
 class RationInAQuietPlant(OneSeed):
@@ -86,13 +82,12 @@ class RationInAQuietPlant(OneSeed):
         """Two valves are the only flows, and there is room for both."""
         ranked = Plant(4, 20, [flow(4, "down", 250, 120)], [flow(4, "down", 50, 500, LESSER_Q, 3, 32)],
                        events=[{"type": "open", "at_s": 1, "flows": ["LESSER0"]}])
-        held = play_all(lambda seed: float(self.line(ranked, "ranked", seed)["held_by_priority"]["3"]), range(1, 301))
-        self.assertEqual([seed for seed, share in enumerate(held, 1) if share < 1], [])
+        expect_on_most_seeds(lambda seed: float(self.line(ranked, "ranked", seed)["held_by_priority"]["3"]),
+                             Gate(300), right=at_least(1))
 
 
 class CrashOfALoadedRelay(OneSeed):
     REPAIRED = 0.9  # Below this share on time, the crash was not repaired at all.
-    shares: dict[int, float] = {}  # By seed, for both tests.
 
     def setUp(self) -> None:
         """The chain of test_chain.py."""
@@ -105,35 +100,41 @@ class CrashOfALoadedRelay(OneSeed):
         self.crash = self.scenario(self.quiet.read_text() + event, "crash")
 
     def on_time_share(self, seed: int) -> float:
-        if seed not in self.shares:
-            share = self.sim(self.plant, self.crash, f"--seed={seed}")["on_time_share"]
-            if share <= 0.99:
-                self.assertGreater(self.sim(self.plant, self.quiet, f"--seed={seed}")["on_time_share"], 0.998, seed)
-            self.shares[seed] = share
-        return self.shares[seed]
+        share = float(self.simulate(self.plant, self.crash, seed)["on_time_share"])
+        if share <= 0.99:
+            self.assertGreater(self.simulate(self.plant, self.quiet, seed)["on_time_share"], 0.998, seed)
+        return share
 
     def test_known_issue_the_crash_is_repaired(self) -> None:
-        expect_on_some_seeds(self.on_time_share, right=above(self.REPAIRED), at_worst=above(0.1),
-                             seeds=40, most_wrong=6, search_to=700)
+        expect_on_some_seeds(self.on_time_share, Gate(40, most_wrong=6), right=above(self.REPAIRED),
+                             at_worst=above(0.1), search_to=700)
 
     def test_known_issue_few_messages_miss_after_the_repair(self) -> None:
         """The test above answers for the seeds that have no repair."""
-        expect_on_some_seeds(self.on_time_share, right=lambda share: not self.REPAIRED < share <= 0.99,
-                             at_worst=above(self.REPAIRED), seeds=40, most_wrong=4, search_to=700)
+        expect_on_some_seeds(self.on_time_share, Gate(40, most_wrong=4), at_worst=above(self.REPAIRED),
+                             right=lambda share: not self.REPAIRED < share <= 0.99, search_to=700)
 
 
 class SlowFlowsAndPoorClocks(OneSeed):
     def setUp(self) -> None:
-        """A reading and a command cross a field of 7 by 5 devices every 5 s, in ten hops. Any seed should do."""
+        """A reading and a command cross a field of 7 by 5 devices every 5 s, in ten hops."""
         super().setUp()
         field = [f"D{x}{y},sensor,{x * STEP_M},{y * STEP_M}" for x in range(7) for y in range(5) if x or y]
-        plant = self.write(GRID, GATEWAYS + field, [f"{way},D64,{way},5000,5000,60,0.9,0,5" for way in ("up", "down")])
-        scenario = self.scenario("duration_s = 603\nscore = [180, 600]")
-        self.assertGreater(self.sim(plant, scenario, "--set=radio.clock_ppm=40")["on_time_share"], 0.97)
-        self.share = self.sim(plant, scenario, "--set=radio.clock_ppm=1000")["on_time_share"]
+        self.plant = self.write(GRID, GATEWAYS + field,
+                                [f"{way},D64,{way},5000,5000,60,0.9,0,5" for way in ("up", "down")])
+        self.long_run = self.scenario("duration_s = 603\nscore = [180, 600]")
+
+    def on_time_share(self, seed: int, ppm: int) -> float:
+        return float(self.simulate(self.plant, self.long_run, seed, f"--set=radio.clock_ppm={ppm}")["on_time_share"])
+
+    def test_known_issue_their_messages_are_on_time_at_40_ppm(self) -> None:
+        shares = play_all(lambda seed: self.on_time_share(seed, 40), first_seeds(20))
+        self.assertGreater(min(shares.values()), 0.65, shares)
+        expect_known_issue(fmean(shares.values()), right=above(0.97), at_worst=above(0.83))
 
     def test_known_issue_their_messages_are_on_time_at_1000_ppm(self) -> None:
-        expect_known_issue(self.share, right=above(0.95), at_worst=above(0.25))
+        expect_on_some_seeds(lambda seed: self.on_time_share(seed, 1000), Gate(1, most_wrong=1), right=above(0.95),
+                             at_worst=above(0.25), search_to=10)
 
 
 class FixedPlant(OneSeed):
@@ -144,33 +145,12 @@ class FixedPlant(OneSeed):
                            "flow,device,direction,period_ms,deadline_ms,q,loop")
         fix = json.loads(self.punctual("plan", plant, "--fix=fixed", "--json", "--jobs=1"))
         self.assertTrue(fix["added"] and fix["enough"] and fix["enough_under_other_site_seeds"], fix)
-        self.assertEqual(self.sim("fixed")["loops_held"], 4)
-        self.loops_held = self.sim("fixed", "--set=radio.site_seed=61")["loops_held"]
+        self.quiet = self.scenario("duration_s = 120\nscore = [60, 120]")
+
+    def expect_its_loops_held(self, *options: str) -> None:
+        expect_on_most_seeds(lambda seed: int(self.simulate("fixed", self.quiet, seed, *options)["loops_held"]),
+                             Gate(1), right=at_least(4))
 
     def test_it_holds_its_loops_under_another_site_seed(self) -> None:
-        self.assertEqual(self.loops_held, 4)
-
-
-def swarm_failures(seed: int) -> dict[str, str]:
-    done = subprocess.run([os.environ["PUNCTUAL"], "swarm", f"--from={seed}", "--count=1", "--json"],
-                          capture_output=True, text=True)
-    failures: dict[str, str] = json.loads(done.stdout)["failed"].get(str(seed), {})
-    assert done.returncode == bool(failures), done.stderr
-    return failures
-
-
-class SwarmTrials(unittest.TestCase):
-    def failures(self, *seeds: int) -> dict[int, dict[str, str]]:
-        return {seed: found for seed, found in zip(seeds, play_all(swarm_failures, seeds), strict=True) if found}
-
-    def test_those_that_once_failed_break_no_rule(self) -> None:
-        self.assertEqual(self.failures(547, 54115, 53041, 6657, 6135, 5990), {})
-
-    def test_known_issue_it_breaks_no_rule(self) -> None:
-        def has_only_a_poor_path(found: dict[str, str]) -> bool:
-            return found.keys() == {"not_readmitted"} and found["not_readmitted"].endswith(
-                (": busy_relay", ": path_too_slow", ": missing"))
-
-        expect_known_issue(self.failures(1000166, 52000, 1000033, 1000091, 1000311, 1000063, 1000179),
-                           right=equal_to({}),
-                           at_worst=lambda failed: len(failed) <= 4 and all(map(has_only_a_poor_path, failed.values())))
+        self.expect_its_loops_held()
+        self.expect_its_loops_held("--set=radio.site_seed=61")

@@ -3,9 +3,10 @@ import json
 import shutil
 import tomllib
 
+from case_test import share
 from known_issue import above
 from program import SOURCE, ProgramTest
-from seed_search import expect_on_some_seeds, play_all
+from seed_gates import Gate, expect_on_most_seeds, expect_on_some_seeds
 
 MARROWIND = SOURCE / "plants/marrowind"
 GATEWAYS = ("GW-1", "GW-2", "GW-3")
@@ -17,7 +18,6 @@ SEEDS = 6
 
 class GatewayThatWasOff(ProgramTest):
     off_from_s = 20
-    shares: dict[tuple[str, int], float] = {}  # By scenario and seed. A run takes 20 s, so the tests share them.
 
     def write_strip(self) -> list[str]:
         """The 436 devices along the way from GW-1 to GW-2, with no loops. Gives their flows that burst in `herd`."""
@@ -43,20 +43,12 @@ class GatewayThatWasOff(ProgramTest):
         (self.scratch / "on.toml").write_text(alarm)
         (self.scratch / "off.toml").write_text(alarm + outage)
 
-    def promised_share(self, file: str, seed: int) -> float:
-        run = (self.scratch / file).read_text(), seed
-        if run not in self.shares:
-            report = json.loads(self.punctual("sim", ".", file, f"--seed={seed}", "--json"))
-            self.assertEqual(report["broken"], {})
-            self.shares[run] = report["promised_share"]
-        return self.shares[run]
-
-    def expect_some_share_of_at_most(self, share: float) -> None:
-        expect_on_some_seeds(lambda seed: self.promised_share("off.toml", seed), right=above(share),
-                             at_worst=above(OTHER_CELLS), seeds=SEEDS, most_wrong=SEEDS, search_to=40)
+    def expect_some_share_of_at_most(self, most: float) -> None:
+        expect_on_some_seeds(lambda seed: share(self.simulate(".", "off.toml", seed)), Gate(SEEDS, most_wrong=SEEDS),
+                             right=above(most), at_worst=above(OTHER_CELLS), search_to=40)
 
     def test_the_alarm_is_carried_if_it_stays_on(self) -> None:
-        self.assertGreater(min(play_all(lambda seed: self.promised_share("on.toml", seed), (1, 6))), 0.99)
+        expect_on_most_seeds(lambda seed: share(self.simulate(".", "on.toml", seed)), Gate(2), right=above(0.99))
 
     def test_known_issue_its_cell_is_back_for_the_alarm(self) -> None:
         self.expect_some_share_of_at_most(CELL_IS_BACK)

@@ -7,6 +7,8 @@ import unittest
 from pathlib import Path
 from typing import Any
 
+import played
+
 SOURCE = Path(__file__).resolve().parents[2]
 
 
@@ -27,3 +29,14 @@ class ProgramTest(unittest.TestCase):
 
     def punctual(self, *arguments: str | Path, status: int = 0) -> str:
         return self.call(os.environ["PUNCTUAL"], *arguments, status=status)
+
+    def simulate(self, plant: str | Path, scenario: str | Path, seed: int, *options: str) -> dict[str, Any]:
+        """Gives the report of `punctual sim`. A run that breaks a promise fails the test, on any seed."""
+        files = [self.scratch / plant / "plant.toml", self.scratch / scenario,
+                 *sorted(file for file in (self.scratch / plant).iterdir() if file.suffix in (".csv", ".k7"))]
+        arguments = ["--json", f"--seed={seed}", *options]
+        report: dict[str, Any] = json.loads(played.once(
+            Path(os.environ["PUNCTUAL"]), [*arguments, *(file.read_bytes() for file in files)],
+            lambda: self.punctual("sim", plant, scenario, *arguments)))
+        self.assertEqual(report["broken"], {}, f"seed {seed}")
+        return report
