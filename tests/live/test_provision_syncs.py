@@ -26,7 +26,8 @@ class ProvisionSyncs(LiveTest):
     def test_a_new_plants_folder_is_on_the_disk(self) -> None:
         state = self.scratch / "new" / "state"
         trace = self.scratch / "trace"
-        self.call("strace", "-y", "-s", "0", "-o", trace, "-e", "trace=mkdir,rename,write,writev,fsync,fdatasync",
+        self.call("strace", "-y", "-s", "0", "-o", trace,
+                  "-e", "trace=mkdir,rename,write,pwrite64,writev,fsync,fdatasync",
                   os.environ["PUNCTUAL"], "provision", self.plant, "--state", state,
                   "--addresses", self.write_addresses())
         self.assertIn("PT-1.device", trace.read_text())
@@ -41,7 +42,8 @@ class ClientSyncs(ServingTest):
             devices.write("GW-4,gateway,5,10\n")
         self.punctual("apply", self.plant, "--watch", "6")
         trace = self.scratch / "trace"
-        self.call("strace", "-ff", "-y", "-s", "0", "-o", trace, "-e", "trace=rename,write,fsync,fdatasync",
+        self.call("strace", "-ff", "-y", "-s", "0", "-o", trace,
+                  "-e", "trace=rename,write,pwrite64,fsync,fdatasync",
                   os.environ["PUNCTUAL"], "watch", "--for", "2", "--access", access)
         writer = next(text for file in self.scratch.glob("trace.*") if "added-gateways" in (text := file.read_text()))
         self.assertEqual({path for path in unsynced(writer) if path.is_relative_to(access)}, set())

@@ -39,9 +39,7 @@ void overwrite(const std::filesystem::path& path, const std::string& text) {
     const bool is_new = !exists(path);
     const net::Descriptor file = net::open_file(path, O_WRONLY | O_CREAT);
     if (is_new) net::sync_folder_of(path);
-    net::require_success(
-        write(file.number(), text.data(), text.size()) == std::ssize(text) && fdatasync(file.number()) == 0,
-        path.native());
+    net::overwrite(file, text, path);
 }
 
 }  // namespace

@@ -66,12 +66,6 @@ Serial read_fence_file(const std::filesystem::path& path) {
         "{} is damaged: stop every controller but the one that is to have this valve, and delete it", path.string()));
 }
 
-/// Lines that have not changed are written as they are, so a torn write leaves each either old or new.
-void overwrite(const net::Descriptor& file, const std::string& text, const std::filesystem::path& path) {
-    net::require_success(pwrite(file.number(), text.data(), text.size(), 0) == std::ssize(text), path.native());
-    net::require_success(fdatasync(file.number()) == 0, path.native());
-}
-
 std::filesystem::path note_path(std::filesystem::path counter) { return counter.replace_extension(".note"); }
 
 std::filesystem::path fence_path(std::filesystem::path counter, FlowId flow) {
@@ -122,7 +116,7 @@ void BootCounterFile::prepare(std::uint64_t value) {
 void BootCounterFile::store_in_background(std::uint64_t value, Fences fences) {
     prepared_ = std::async(std::launch::async, [file = net::Descriptor(fcntl(file_.number(), F_DUPFD_CLOEXEC, 0)),
                                                 fences = std::move(fences), path = path_, value] {
-        overwrite(file, text_of(value, fences), path);
+        net::overwrite(file, text_of(value, fences), path);
         return std::pair(value, fences);
     });
 }
@@ -208,14 +202,14 @@ Fences BootCounterFile::fences_with(FlowId flow, Serial serial) const {
 void BootCounterFile::store_fence(FlowId flow, Serial serial) const {
     await_prepared();
     Fences next = fences_with(flow, serial);
-    overwrite(file_, text_of(stored_, next), path_);
+    net::overwrite(file_, text_of(stored_, next), path_);
     fences_ = std::move(next);
 }
 
 void BootCounterFile::let_go() { file_ = net::Descriptor(); }
 
 void BootCounterFile::store(std::uint64_t value) {
-    overwrite(file_, text_of(value, fences_), path_);
+    net::overwrite(file_, text_of(value, fences_), path_);
     stored_ = value;
 }
 

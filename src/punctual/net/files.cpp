@@ -12,11 +12,12 @@
 namespace punctual::net {
 namespace {
 
+/// A short write sets no error. The write of the rest does.
 void write_all(const Descriptor& file, std::string_view text, std::string_view name) {
-    while (!text.empty()) {
-        const ssize_t written = write(file.number(), text.data(), text.size());
-        require_success(written > 0, name);
-        text.remove_prefix(static_cast<std::size_t>(written));
+    for (std::size_t done = 0; done < text.size();) {
+        const ssize_t written = pwrite(file.number(), &text[done], text.size() - done, static_cast<off_t>(done));
+        require_success(written >= 0, name);
+        done += static_cast<std::size_t>(written);
     }
 }
 
@@ -60,6 +61,11 @@ void write_private_file(const std::filesystem::path& path, std::string_view text
     if (sync == Sync::yes) sync_folder_of(path);
 }
 
+void overwrite(const Descriptor& file, std::string_view text, const std::filesystem::path& name) {
+    write_all(file, text, name.native());
+    require_success(fdatasync(file.number()) == 0, name.native());
+}
+
 void keep_room(const std::filesystem::path& path, std::size_t bytes) noexcept {
     const Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
     while (bytes > 0 && posix_fallocate(file.number(), 0, static_cast<off_t>(bytes)) == ENOSPC) bytes /= 2;
@@ -80,7 +86,11 @@ bool try_lock(const Descriptor& file) { return flock(file.number(), LOCK_EX | LO
 
 void sync_folder_of(const std::filesystem::path& path) {
     const auto folder = std::filesystem::absolute(path).parent_path();
-    require_success(fsync(open_file(folder, O_RDONLY | O_DIRECTORY).number()) == 0, folder.native());
+    const Descriptor opened(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    // Making an entry takes no right to read the folder, but syncing the folder alone does.
+    if (opened.number() < 0 && errno == EACCES)
+        return require_success(syncfs(open_file(path, O_RDONLY).number()) == 0, path.native());
+    require_success(opened.number() >= 0 && fsync(opened.number()) == 0, folder.native());
 }
 
 void make_private_folder(const std::filesystem::path& path) {

@@ -46,9 +46,11 @@ enum class Sync : bool { no, yes };
 /// Replaces the file in one step with one that only its owner can read. A full disk is no failure if the file
 /// holds that text already.
 void write_private_file(const std::filesystem::path& path, std::string_view text, Sync sync = Sync::yes);
-/// Makes the file hold that much of the disk, or as much as there is. Its contents stay.
+/// Writes over the start of an open file, which takes no new room, and syncs it.
+void overwrite(const Descriptor& file, std::string_view text, const std::filesystem::path& name);
+/// Makes the file hold that much of the disk, or as much as there is. The contents stay.
 void keep_room(const std::filesystem::path& path, std::size_t bytes) noexcept;
-/// Makes the folder and those above it, where they are missing, for their owner alone. They outlast a power cut.
+/// Makes the folder and those above it, where they are missing, for their owner alone, and syncs their names.
 void make_private_folder(const std::filesystem::path& path);
 
 /// A file that comes and goes, and can be written on a full disk, since its room is kept while it is not there.

@@ -36,10 +36,17 @@ constexpr std::array<char, 32> blank_header{};
 fs::path log_of(fs::path file) { return file.concat("-wal"); }
 fs::path second_name(const fs::path& file) { return file.parent_path() / opening_room_file; }
 
-/// False on a file system that shares no blocks.
-bool unshare(const net::Descriptor& file, std::uint64_t from, std::uint64_t bytes) {
-    return fallocate(file.number(), FALLOC_FL_UNSHARE_RANGE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(from),
-                     static_cast<off_t>(bytes)) == 0;
+/// Zero if there is none, as when SQLite keeps to a rollback journal.
+std::uint64_t log_size(const fs::path& file) {
+    std::error_code absent;
+    const std::uint64_t bytes = file_size(log_of(file), absent);
+    return absent ? 0 : bytes;
+}
+
+/// Returns 0, or the error of fallocate(2).
+int unshare(const net::Descriptor& file, std::uint64_t from, std::uint64_t bytes) {
+    const int mode = FALLOC_FL_UNSHARE_RANGE | FALLOC_FL_KEEP_SIZE;
+    return fallocate(file.number(), mode, static_cast<off_t>(from), static_cast<off_t>(bytes)) == 0 ? 0 : errno;
 }
 
 }  // namespace
@@ -66,8 +73,7 @@ Room::Room(sql::Database& database, fs::path file, net::Descriptor& blocks)
 void Room::allot_log() {
     for (std::uint64_t bytes = log_bytes; bytes > log_allotted_; bytes /= 2) {
         // The last few blocks may be those that another store on this disk needs in order to open.
-        std::error_code absent;
-        if (bytes > file_size(log_of(file_), absent) && fs::space(file_).available < 4 * opening_bytes) continue;
+        if (bytes > log_size(file_) && fs::space(file_).available < 4 * opening_bytes) continue;
         if (database_.allot(sql::Database::File::write_ahead_log, bytes, static_cast<int>(page_bytes_))) {
             log_allotted_ = bytes;
         }
@@ -95,16 +101,19 @@ void Room::secure(std::uint64_t reserve) {
     spare_ = fits && (held >= used + reserve / 2 + 4 * least_unused_bytes || may_grow(held, step_bytes));
     short_ = !fits || (!spare_ && held < used + least_unused_bytes);
     // While a reader holds up the log, deleting rows only makes that longer.
-    if (short_ && file_size(log_of(file_)) > 2 * log_bytes) short_ = false;
+    if (short_ && log_size(file_) > 2 * log_bytes) short_ = false;
     if (!fits) throw std::runtime_error(fmt::format("{}: the disk is full", file_.string()));
 }
 
 // A copy on the same XFS shares the store's blocks, and overwriting one of those takes a free one.
 void Room::unshare_some(std::uint64_t size) {
     if (unshared_to_ >= size || !may_grow(size, step_bytes)) return;
-    if (unshared_to_ == 0) unshare(net::open_file(log_of(file_), O_WRONLY), 0, log_allotted_);
-    const bool can = unshare(blocks_, unshared_to_, step_bytes);
-    unshared_to_ = can ? unshared_to_ + step_bytes : std::numeric_limits<std::uint64_t>::max();
+    const std::uint64_t of_log = unshared_to_ == 0 ? log_size(file_) : 0;
+    int error = of_log > 0 ? unshare(net::open_file(log_of(file_), O_WRONLY), 0, of_log) : 0;
+    if (error == 0) error = unshare(blocks_, unshared_to_, step_bytes);
+    // After any other error, such as a disk that is full for the moment, the next commit tries the same step again.
+    if (error == 0) unshared_to_ += step_bytes;
+    if (error == EOPNOTSUPP || error == ENOSYS) unshared_to_ = std::numeric_limits<std::uint64_t>::max();
 }
 
 // A small store leaves only as much free as it takes, so that it keeps some history on a small or crowded disk.
@@ -122,7 +131,8 @@ KeptLog::~KeptLog() {
     // If the log still has its own name, a reader has it open, and it may hold commits.
     if (hard_link_count(second_name(file_), ignored) == 1) {
         const net::Descriptor log(open(second_name(file_).c_str(), O_WRONLY | O_CLOEXEC));
-        if (write(log.number(), blank_header.data(), blank_header.size()) > 0 && fsync(log.number()) == 0) {
+        if (write(log.number(), blank_header.data(), blank_header.size()) == std::ssize(blank_header) &&
+            fsync(log.number()) == 0) {
             create_hard_link(second_name(file_), log_of(file_), ignored);
         }
     }
@@ -133,7 +143,7 @@ bool give_up_some_room(const fs::path& file) {
     const net::Descriptor log(open(log_of(file).c_str(), O_RDWR | O_CLOEXEC));
     auto header = blank_header;
     if (read(log.number(), header.data(), header.size()) <= 0 || header != blank_header) return false;
-    const std::uint64_t size = file_size(log_of(file));
+    const std::uint64_t size = log_size(file);
     return size > opening_bytes && fs::space(file).available < most_opening_bytes &&
            ftruncate(log.number(), static_cast<off_t>(size - opening_bytes)) == 0;
 }

@@ -3,8 +3,6 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <fstream>
-
 #include "punctual/host/setup_file.hpp"
 
 namespace punctual::live {
@@ -40,10 +38,9 @@ wire::Revoked read_folder_mark(const Path& folder, bool has_run) {
 void write_folder_mark(const Path& folder, const wire::Revoked& revoked) {
     const Path file = folder / folder_mark_file;
     const Path draft = file.string() + ".draft";
-    const net::Descriptor descriptor = net::open_file(draft, O_WRONLY | O_CREAT);
+    const net::Descriptor descriptor = net::open_file(draft, O_WRONLY | O_CREAT | O_TRUNC);
     const std::string text = host::setup_text(Mark{identity_of(draft), revoked});
-    const bool written = (std::ofstream(draft, std::ios::binary) << text << std::flush).good();
-    net::require_success(written && fsync(descriptor.number()) == 0, draft.native());
+    net::overwrite(descriptor, text, draft);
     rename(draft, file);
     net::sync_folder_of(file);
 }

@@ -1,0 +1,73 @@
+// A store on a file system whose copies share blocks, as XFS's do.
+#include <fcntl.h>
+#include <gtest/gtest.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include "punctual/store/sqlite_disk.hpp"
+#include "support/scratch_folder.hpp"
+
+namespace {
+
+/// Answers each request to unshare blocks with an error, or with 0. Without it, the real file system answers.
+std::function<int()> on_unshare;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
+
+}  // namespace
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): the library's own names are reserved.
+extern "C" int fallocate(int file, int mode, off_t from, off_t bytes) {
+    if (!on_unshare || (mode & FALLOC_FL_UNSHARE_RANGE) == 0)
+        return static_cast<int>(syscall(SYS_fallocate, file, mode, from, bytes));
+    errno = on_unshare();
+    return errno == 0 ? 0 : -1;
+}
+
+namespace punctual {
+namespace {
+
+class SharedBlocks : public testing::Test {
+protected:
+    SharedBlocks() {
+        on_unshare = [this] {
+            ++requests;
+            return error;
+        };
+    }
+    ~SharedBlocks() override { on_unshare = nullptr; }
+
+    /// Returns how often it asked to unshare blocks.
+    int commit() {
+        requests = 0;
+        EXPECT_EQ(writer.write({.entry = {1}}), std::nullopt);
+        return requests;
+    }
+
+    int error = 0;
+    int requests = 0;
+    ScratchFolder scratch;
+    DiskWriter writer{scratch.path()};
+};
+
+TEST_F(SharedBlocks, AreAskedForAgainAfterAPassingFailure) {
+    for (const int passing : {ENOSPC, EINTR}) {
+        error = passing;
+        EXPECT_GT(commit(), 0);
+    }
+    error = 0;
+    EXPECT_EQ(commit(), 2) << "for the log and for the database";
+    EXPECT_EQ(commit(), 0);
+}
+
+TEST_F(SharedBlocks, AreNotAskedForAgainWhereTheFileSystemHasNone) {
+    error = EOPNOTSUPP;
+    commit();
+    EXPECT_EQ(commit(), 0);
+}
+
+TEST_F(SharedBlocks, NeedNoWriteAheadLog) {
+    ASSERT_TRUE(remove(scratch.path() / "store.sqlite-wal"));
+    EXPECT_EQ(commit(), 1);
+}
+
+}  // namespace
+}  // namespace punctual
