@@ -38,3 +38,12 @@ lock. Working out only the best three channels' loss brought it to 145 ms. The p
 
 Loss is the scheduler's estimate. Senders measure their real tries, but don't report them, and a working link is never measured again. So ten minutes after
 a cold start a sound link reads "stale", [unless an admitted flow rests on it](bugs/links-calls-working-links-stale.md).
+
+## Figures from before a fault
+
+A tester, a model, obstructed a sensor by 17 dB, and `links` called its parent link good beside "4 links lost". Only a present mark cast doubt on old figures, and only one of eight causes.
+Now a node's figures are also stale if they are older than its last lost link, unless the other end explains that loss: it is marked, or has lost a clearly larger share of its own.
+`path_too_slow` and `on_trial` count as marks too. The page uses the same `Diagnosis`.
+
+With 17 dB on each of 20 of the pilot's sensors in turn, from 50 s of 100, the parent link was called good in 16 runs before and in 3 after. Those three lost no link and kept their promises,
+so the gateways have no sign of the change. Of the other devices' 1,360 parent links, 7 became stale. Only a report of real traffic's signal would show the rest.

@@ -95,6 +95,39 @@ TEST_F(Surveyed, AMeasurementIsNotGoodWhileAMarkSpeaksAgainstEitherEnd) {
     EXPECT_EQ(device(2).links.at(0).state, LinkState::stale);
 }
 
+TEST_F(Surveyed, AMeasurementIsNotGoodWhileAnEndIsMarkedAsTooSlowOrOnTrial) {
+    hear(2, 0);
+    for (const char* cause : {"path_too_slow", "on_trial"}) {
+        troubles = {};
+        troubles.add_mark(Address{2}, cause, Address{2});
+        EXPECT_EQ(device(2).links.at(0).state, LinkState::stale) << cause;
+    }
+}
+
+TEST_F(Surveyed, MeasurementsFromBeforeANodeLostLinksAreNotGoodEvenIfItsFlowIsAdmitted) {
+    for (const auto& [node, neighbour] : {std::pair{2, 0}, {2, 3}, {2, 4}, {3, 0}, {3, 1}, {3, 4}, {3, 5}})
+        hear(node, neighbour);
+    for (const std::uint16_t node : {2, 3}) {
+        nodes[node].ways_up = {Address{0}};
+        troubles.add_admitted(Address{node});
+        for (wire::HeardNeighbour& heard : nodes[node].neighbours.value()) heard.age = 90s;
+    }
+    nodes[2].lost = {{Address{3}, 40s}, {Address{4}, 40s}};
+    EXPECT_EQ(device(2).links.at(0).state, LinkState::stale);
+    EXPECT_EQ(device(3).links.at(0).state, LinkState::good) << "the other end explains the one that it has lost";
+    nodes[2].neighbours.value().at(0).age = 10s;
+    EXPECT_EQ(device(2).links.at(0).state, LinkState::good) << "it has been measured since";
+}
+
+TEST_F(Surveyed, ALinkThatIsLostToADeadNeighbourLeavesTheOthersGood) {
+    hear(2, 0);
+    hear(2, 3);
+    nodes[2].neighbours.value().at(0).age = 90s;
+    nodes[2].lost = {{Address{3}, 40s}};
+    troubles.add_mark(Address{3}, "device_silent", Address{3});
+    EXPECT_EQ(device(2).links.at(0).state, LinkState::good);
+}
+
 TEST_F(Surveyed, TwoNeighboursBehindOneRelayAreOnlyOneWay) {
     for (const auto& [node, neighbour] : {std::pair{2, 0}, {2, 1}, {3, 2}, {4, 2}, {5, 3}, {5, 4}})
         hear(node, neighbour);

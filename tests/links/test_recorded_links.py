@@ -50,6 +50,15 @@ class RecordedLinks(ProgramTest):
         self.assertRegex(self.punctual("links", "record", "--at", "39"), r"\nPT-1040 .*marked: device silent")
         self.assertRegex(self.punctual("links", "record", "PT-1040"), r"(?s)joined 2 times.*\nchannel +11 +12 ")
 
+    def test_a_device_that_has_lost_links_has_no_good_one_from_before(self) -> None:
+        self.record('[[event]]\ntype = "obstruct"\nat_s = 25\nloss_db = 17\n'
+                    'devices = ["PT-1029", "LT-1044", "TT-1047"]\n')
+        devices = self.links("PT-1029", "LT-1044", "TT-1047")
+        cut = [device["links"] for device in devices
+               if sum(link["state"] == "lost" for link in device["links"]) > 1]
+        self.assertTrue(cut)
+        self.assertNotIn("good", {link["state"] for links in cut for link in links if link["age_s"] > 35})
+
     def test_interference_shows_on_its_channels(self) -> None:
         [place] = (row for row in csv.DictReader((PILOT / "devices.csv").read_text().splitlines())
                    if row["device"] == "PT-1040")

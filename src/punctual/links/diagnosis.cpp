@@ -13,10 +13,13 @@ namespace {
 namespace model = mesh::scheduler;
 
 /// The gravest first. The first `gone_causes` mean that the node can't be anyone's way.
-constexpr std::array<std::string_view, 8> trouble_causes{"state_lost", "device_silent", "never_heard",  "weak_link",
-                                                         "no_route",   "missing",       "gateway_lost", "no_gateway"};
+constexpr std::array<std::string_view, 10> trouble_causes{"state_lost",   "device_silent", "never_heard",   "weak_link",
+                                                          "no_route",     "missing",       "path_too_slow", "on_trial",
+                                                          "gateway_lost", "no_gateway"};
 constexpr std::size_t gone_causes = 3;
 constexpr std::size_t planned_channels = 3;
+/// An end that has lost this many times the other's share of its links is taken for the one where the change was.
+constexpr double clearly_more = 1.5;
 
 std::optional<int> dbm_at(const wire::ChannelLevels& levels, std::size_t place) {
     return place < levels.size() && levels[place] != 0 ? std::optional(-levels[place]) : std::nullopt;
@@ -83,6 +86,7 @@ Diagnosis::Diagnosis(const Directory& directory, Snapshot snapshot, TrueTime now
             in_use_.insert({{way[hop - 1], way[hop]}, {way[hop], way[hop - 1]}});
     }
     pair_up();
+    find_changed_nodes(directory);
     find_only_ways(directory);
 }
 
@@ -108,6 +112,26 @@ void Diagnosis::pair_up() {
             at_own_end(heard.neighbour, [&](End& end) { end.hears = &heard; });
         for (const wire::LostLink& lost : node.links.lost)
             at_own_end(lost.neighbour, [&](End& end) { end.lost_for = age(node.at, lost.age); });
+    }
+}
+
+/// Whatever broke one of a node's links, such as an obstruction, has probably weakened its others too.
+void Diagnosis::find_changed_nodes(const Directory& directory) {
+    const auto lost_share = [&](Address node) {
+        const std::vector<Pair>& pairs = pairs_.at(node);
+        const auto lost = std::ranges::count_if(pairs, [](const Pair& pair) { return pair.lost_for().has_value(); });
+        return static_cast<double>(lost) / static_cast<double>(pairs.size());
+    };
+    for (const DeviceEntry& node : directory.devices) {
+        for (const Pair& pair : pairs_[node.address]) {
+            const Address neighbour = pair.far.node->links.node;
+            if (!pair.lost_for() || !troubles_.of(neighbour).empty()) continue;
+            const double ratio = lost_share(node.address) / lost_share(neighbour);
+            // A doubtful case counts against both ends, but not against a gateway and so its whole cell.
+            if (ratio < (node.role == Role::gateway ? clearly_more : 1 / clearly_more)) continue;
+            Duration& latest = changed_ago_.try_emplace(node.address, Duration::max()).first->second;
+            latest = std::min(latest, pair.lost_for().value());
+        }
     }
 }
 
@@ -145,17 +169,21 @@ void Diagnosis::add_figures(Link& link, const Pair& pair, bool with_noise) const
 
 Link Diagnosis::judge(const Pair& pair) const {
     Link link{pair.far.node->links.node, use_of(pair.near.node->links, pair.far.node->links)};
+    link.lost_for = pair.lost_for();
     bool is_dated = true;
-    bool is_doubted = false;
     for (const End& end : {pair.near, pair.far}) {
-        link.lost_for = std::max(link.lost_for, end.lost_for);
-        is_doubted = is_doubted || !troubles_.of(end.node->links.node).empty();
         if (end.hears == nullptr) continue;
         is_dated = is_dated && end.hears->age;
         link.age = std::max(link.age, age(end.node->neighbours_at, end.hears->age));
         link.beacons = std::min(link.beacons.value_or(1), end.hears->beacons / 100.0);
     }
     if (!is_dated) link.age.reset();
+    const auto is_doubted = [&](const End& end) {
+        const Address node = end.node->links.node;
+        const auto changed = changed_ago_.find(node);
+        return !troubles_.of(node).empty() ||
+               (changed != changed_ago_.end() && link.age.value_or(Duration::max()) > changed->second);
+    };
     const bool is_current =
         (link.age && *link.age < measurement_life) || in_use_.contains({pair.near.node->links.node, link.neighbour});
     add_figures(link, pair, true);
@@ -168,7 +196,7 @@ Link Diagnosis::judge(const Pair& pair) const {
         link.weakness = is_noisy                            ? Weakness::noise
                         : link.beacons < 1 - most_good_loss ? Weakness::missed_beacons
                                                             : Weakness::signal;
-    } else if (is_current && !is_doubted) {
+    } else if (is_current && !is_doubted(pair.near) && !is_doubted(pair.far)) {
         link.state = LinkState::good;
     }
     if (link.lost_for) link.state = LinkState::lost;

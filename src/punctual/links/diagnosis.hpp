@@ -73,11 +73,11 @@ struct Device {
 /// knows whose way up is seen to work.
 class Troubles {
 public:
-    /// Give it each flow that is marked. It ignores causes that say nothing of links, such as a busy relay.
+    /// Give it each flow that is marked. Causes that say nothing of links, such as a busy relay, are ignored.
     void add_mark(Address device, std::string_view cause, std::optional<Address> blame);
     void add_lost_gateway(Address gateway) { add_mark(gateway, "state_lost", std::nullopt); }
 
-    /// Give it each flow that is admitted. Its device is heard every few seconds, and its messages are on time.
+    /// Give it each flow that is admitted, whose device is heard every few seconds and whose messages are on time.
     void add_admitted(Address device) { admitted_.insert(device); }
 
     [[nodiscard]] const std::set<Address>& admitted() const { return admitted_; }
@@ -106,6 +106,8 @@ private:
     struct Pair {
         End near;
         End far;
+
+        [[nodiscard]] std::optional<Duration> lost_for() const { return std::max(near.lost_for, far.lost_for); }
     };
 
     [[nodiscard]] std::optional<Duration> age(TrueTime told_at, std::optional<Duration> age_then) const;
@@ -115,6 +117,7 @@ private:
     void for_each_channel(const Pair& pair, bool with_noise, const auto& visit) const;
     void add_figures(Link& link, const Pair& pair, bool with_noise) const;
     void pair_up();
+    void find_changed_nodes(const Directory& directory);
     void find_only_ways(const Directory& directory);
 
     Snapshot snapshot_;
@@ -123,6 +126,8 @@ private:
     int usual_noise_dbm_ = 0;
     std::set<std::pair<Address, Address>> in_use_;          ///< The hops of admitted flows' ways up, from either end.
     std::unordered_map<Address, std::vector<Pair>> pairs_;  ///< By their near end.
+    /// Since each node last lost a link, unless the other end explains that. Its earlier measurements are stale.
+    std::unordered_map<Address, Duration> changed_ago_;
     std::unordered_map<Address, Address> only_ways_;
     std::unordered_map<Address, Address> only_gateways_;
 };
