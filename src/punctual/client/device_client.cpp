@@ -145,6 +145,7 @@ void DeviceClient::set_setup(const DeviceSetup& newer) {
                         newer.device.name));
     }
     parts_->set_rows(newer.flows, newer.instruments);
+    parts_->setup.ranges = newer.ranges;
 }
 
 const PayloadFormat& DeviceClient::format(FlowId flow) const {

@@ -19,9 +19,9 @@ struct FormerKey {
 
 /// All that one device is told when it is provisioned. It holds no key of another device.
 struct DeviceSetup {
-    static constexpr std::string_view heading = "punctual device 2\n";
-    /// It has no former key and no instruments.
-    static constexpr std::array older_headings{"punctual device 1\n"};
+    static constexpr std::string_view heading = "punctual device 3\n";
+    /// Version 1 ends after its flows, and 2 after its instruments.
+    static constexpr std::array older_headings{"punctual device 1\n", "punctual device 2\n"};
 
     DeviceEntry device;
     DeviceKeys keys;
@@ -30,6 +30,8 @@ struct DeviceSetup {
     std::vector<FlowEntry> flows;
     FormerKey former;
     Instruments instruments;
+    /// Those of its readings, for a simulated sensor to keep within. Only the lists in force say what is a fault.
+    std::vector<FlowRange> ranges;
 
     /// Whether both are for one transmitter of one plant, so that only a renewal can have changed its key.
     [[nodiscard]] bool is_same_transmitter(const DeviceSetup& other) const {
@@ -37,7 +39,8 @@ struct DeviceSetup {
                keys.frame == other.keys.frame;
     }
     static auto fields(auto& self) {
-        return std::tie(self.device, self.keys, self.hardware, self.unused, self.flows, self.former, self.instruments);
+        return std::tie(self.device, self.keys, self.hardware, self.unused, self.flows, self.former, self.instruments,
+                        self.ranges);
     }
 };
 

@@ -27,13 +27,15 @@ void PlainDevice::start() {
 
 void PlainDevice::open_flows(const client::DeviceSetup& before) {
     std::vector<PayloadFormat> readings;
+    std::map<FlowId, ValueRange> ranges = ranges_by_flow({.ranges = device_->setup().ranges});
     for (const FlowEntry& flow : device_->setup().flows) {
         const PayloadFormat& format = device_->format(flow.spec.id);
         const Instrument old = before.instruments.of(flow.spec.id);
         if (std::ranges::count(before.flows, flow) == 0 || old.watchdog != format.instrument().watchdog ||
             old.variables != format.variables())
             device_->open(flow.spec.id);
-        if (flow.spec.direction == Direction::up) readings.push_back(format);
+        if (flow.spec.direction == Direction::up)
+            readings.emplace_back(flow.spec, format.instrument(), ranges[flow.spec.id]);
     }
     sensors_.set(readings);
 }
@@ -72,7 +74,7 @@ void PlainDevice::follow_setup() {
         return start();
     }
     const client::DeviceSetup before = device_->setup();
-    if (setup.flows == before.flows && setup.instruments == before.instruments) return;
+    if (setup.flows == before.flows && setup.instruments == before.instruments && setup.ranges == before.ranges) return;
     device_->set_setup(setup);
     open_flows(before);
 }

@@ -15,7 +15,10 @@ void write_device_files(const StateFolder& state, const Directory& directory, co
     std::map<Address, std::vector<FlowEntry>> flows;
     for (const FlowEntry& flow : directory.flows) flows[flow.spec.device].push_back(flow);
     std::map<Address, Instruments> instruments;
+    std::map<Address, std::vector<FlowRange>> ranges;
     for (const auto& [flow, format] : formats_of(directory)) {
+        if (format.flow().direction == Direction::up && format.range() != ValueRange{})
+            ranges[format.flow().device].push_back({flow, format.range()});
         Instruments& own = instruments[format.flow().device];
         own.add(format.instrument());
         std::ranges::copy(revisions_of(directory.instruments, flow), std::back_inserter(own.revisions));
@@ -25,6 +28,7 @@ void write_device_files(const StateFolder& state, const Directory& directory, co
         if (device.role == Role::gateway) continue;
         client::DeviceSetup setup{device, {}, hardware, {}, flows[device.address]};
         setup.instruments = instruments[device.address];
+        setup.ranges = ranges[device.address];
         keys.give_to(setup, directory);
         const Path file = state.device(device.name);
         const std::string text = host::setup_text(setup);
