@@ -32,6 +32,14 @@ class Apply(ServingTest):
         done = self.apply("--access", commander, flows=without("PT-1", FLOWS))
         self.assertEqual(done["told"], ["GW-1", "GW-2", "GW-3"])
 
+    def test_a_clients_folder_leads_to_the_state_folder_that_it_is_in(self) -> None:
+        self.run_plant()
+        commander = self.punctual("credential", "ann", "--command").strip()
+        copy = shutil.copytree(commander, self.scratch / "elsewhere/ann")
+        del os.environ["PUNCTUAL_STATE"]
+        self.assertIn("client's folder lacks the keys", self.punctual("apply", self.plant, "--access", copy, status=2))
+        self.assertIn("- flow PT-1.PV", self.apply("--access", commander, flows=without("PT-1", FLOWS))["differences"])
+
     def test_devices_come_and_go_with_a_gateway_off_and_no_other_flow_is_marked(self) -> None:
         run = self.run_plant("--without", "GW-3")
         controller = self.start_controller()

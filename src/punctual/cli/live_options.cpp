@@ -93,10 +93,21 @@ std::optional<std::filesystem::path> LivePlantOptions::plant() const {
 }
 
 live::StateFolder LivePlantOptions::state() const {
+    if (access_ && !state_) {
+        const live::StateFolder around{weakly_canonical(*access_ / "../..")};
+        if (plant() && live::has_origin(around, plant().value())) return existing_state(around.root);
+    }
+    return find_state("name its state folder with --state. A client's folder lacks the keys that this command needs");
+}
+
+live::StateFolder LivePlantOptions::find_state(std::string_view advice) const {
     if (state_) return existing_state(*state_);
     const auto usual = from_environment("PUNCTUAL_STATE");
     const auto named = plant();
-    if (!usual) return live::find_state_folder(named);
+    if (!usual) {
+        if (const auto found = live::find_state_folder(named)) return *found;
+        throw BadInput(fmt::format("no such plant is running: start one with `punctual run PLANT`, or {}", advice));
+    }
     live::StateFolder folder = existing_state(*usual);
     if (!named || live::has_origin(folder, *named)) return folder;
     throw BadInput(
@@ -108,7 +119,7 @@ live::StateFolder LivePlantOptions::state() const {
 client::Access LivePlantOptions::access(Use use) const {
     if (access_) return read_and_warn(*access_);
     const auto usual = from_environment("PUNCTUAL_ACCESS");
-    if (!usual) return operators_access(state());
+    if (!usual) return operators_access(find_state("say where it is with --state or --access"));
     client::Access access = read_and_warn(*usual);
     if (!state_ && !plant()) return access;
     if (!state_ && !from_environment("PUNCTUAL_STATE") && !live::has_state_here(plant().value())) {

@@ -26,11 +26,14 @@ public:
     [[nodiscard]] std::optional<std::filesystem::path> plant() const;
     /// Whether --state or --access was given.
     [[nodiscard]] bool has_options() const { return state_ || access_; }
+    /// For a command that needs the plant's keys. A client's folder leads to them only while it lies among them.
     [[nodiscard]] live::StateFolder state() const;
     [[nodiscard]] client::Access access(Use use) const;
 
 private:
     [[nodiscard]] bool names_plant() const;
+    /// `advice` is the end of the error if there is none.
+    [[nodiscard]] live::StateFolder find_state(std::string_view advice) const;
 
     std::optional<std::filesystem::path> plant_;
     std::vector<std::string> words_;

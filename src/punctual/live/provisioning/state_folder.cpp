@@ -105,19 +105,15 @@ StateFolder usual_state_folder(const Path& plant_folder) {
     return {required_state_home() / fmt::format("{}-{:08x}", plant.filename().string(), mix(0, plant.native()) >> 32)};
 }
 
-StateFolder find_state_folder(const std::optional<Path>& plant_folder) {
+std::optional<StateFolder> find_state_folder(const std::optional<Path>& plant_folder) {
     const Path usual = plant_folder ? usual_state_folder(*plant_folder).root : Path();
     std::vector<std::string> running;
     for (const Path& folder : state_folders()) {
         if (folder.native().starts_with(usual.native()) && is_running(folder) == true) running.push_back(folder);
     }
-    if (running.size() == 1) return {running.front()};
-    if (fs::exists(usual) && (running.empty() || is_running(usual) == true)) return {usual};
-    if (running.empty()) {
-        throw BadInput(
-            "no such plant is running: start one with `punctual run PLANT`, or say where it is with --state "
-            "or --access");
-    }
+    if (running.size() == 1) return StateFolder{running.front()};
+    if (fs::exists(usual) && (running.empty() || is_running(usual) == true)) return StateFolder{usual};
+    if (running.empty()) return std::nullopt;
     throw BadInput(
         fmt::format("several plants are running; choose one with\n  --state {}", fmt::join(running, "\n  --state ")));
 }

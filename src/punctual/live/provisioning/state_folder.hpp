@@ -79,8 +79,9 @@ void keep_plant_id(const StateFolder& state);
 StateFolder usual_state_folder(const Path& plant_folder);
 
 /// The state of the one plant that is running under $XDG_STATE_HOME/punctual, among those of `plant_folder` if it is
-/// given. Failing that, the usual state of `plant_folder`, whose parts may be running elsewhere. Throws BadInput.
-StateFolder find_state_folder(const std::optional<Path>& plant_folder);
+/// given. Failing that, the usual state of `plant_folder`, whose parts may be running elsewhere. Throws BadInput if
+/// several are running.
+std::optional<StateFolder> find_state_folder(const std::optional<Path>& plant_folder);
 /// Whether any state of that plant is kept under $XDG_STATE_HOME/punctual.
 bool has_state_here(const Path& plant_folder);
 
