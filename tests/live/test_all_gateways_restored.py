@@ -2,7 +2,6 @@
 import shutil
 from collections.abc import Callable
 
-from known_issue import equal_to, expect_known_issue
 from live_plant import DEVICES, FLOWS, GATEWAYS, eventually
 from spread_plant import SpreadTest
 
@@ -68,19 +67,35 @@ class AllGatewaysRestored(SpreadTest):
         keys = self.machine("gateways/GW-1/renewed.keys")
         eventually(lambda: keys.exists() and keys.read_bytes() == renewed, patience_s=20)
 
-    def test_known_issue_gateways_that_are_all_restored_get_no_lists_that_were_never_in_force(self) -> None:
-        def provision_without_a_sensor() -> None:
-            for name, rows in (("devices.csv", DEVICES), ("flows.csv", FLOWS)):
-                (self.plant / name).write_text("\n".join(row for row in rows.splitlines() if "PT-2" not in row))
-            self.punctual("provision", self.plant, "--addresses=addresses.toml", "--state=state")
+    def write_lists(self, without: str) -> None:
+        for name, rows in (("devices.csv", DEVICES), ("flows.csv", FLOWS)):
+            (self.plant / name).write_text("\n".join(row for row in rows.splitlines() if without not in row))
 
-        self.spread()
-        self.restore_gateways_after(provision_without_a_sensor)
-        self.punctual("renew")
+    def provision_without_a_sensor(self) -> None:
+        self.write_lists(without="PT-2")
+        self.punctual("provision", self.plant, "--addresses=addresses.toml", "--state=state")
+
+    def heard(self) -> set[str]:
         eventually(self.readings)
-        heard = {line["flow"] for line in self.attempt("watch", "--for", "10") if line["event"] == "reading"}
-        expect_known_issue(heard, right=equal_to({"PT-1.PV", "PT-2.PV", "PT-3.PV"}),
-                           at_worst=equal_to({"PT-1.PV", "PT-3.PV"}))
+        return {line["flow"] for line in self.attempt("watch", "--for", "10") if line["event"] == "reading"}
+
+    def test_gateways_that_are_all_restored_get_no_lists_that_were_never_in_force(self) -> None:
+        self.spread()
+        self.restore_gateways_after(self.provision_without_a_sensor)
+        for command in ["renew"], ["credential", "historian", "--revoke"]:
+            self.assertIn("never seen in force", self.punctual(*command, status=2))
+        self.assertFalse(self.readings())
+        self.machine("gateways/GW-2/revoked.unsure").unlink()
+        self.assertEqual(self.heard(), {"PT-1.PV", "PT-2.PV", "PT-3.PV"})
+
+    def test_apply_settles_which_lists_gateways_that_are_all_restored_get(self) -> None:
+        self.spread()
+        self.restore_gateways_after(self.provision_without_a_sensor)
+        self.write_lists(without="PT-3")
+        self.assertIn("- flow PT-3.PV", self.attempt("apply", self.plant, "--watch", "6")[0]["differences"])
+        self.punctual("renew")
+        self.copy("devices")  # A device that has been off the lists has a new key.
+        eventually(lambda: self.heard() == {"PT-1.PV", "PT-2.PV"})
 
     def test_gateways_that_are_all_restored_still_wait_after_a_drill(self) -> None:
         self.spread()

@@ -88,8 +88,9 @@ private:
     Options options_;
     live::StateFolder state_;
     net::Descriptor lock_;
+    client::Addresses addresses_;
+    live::Administrator administrator_;  ///< Restored gateways serve `trial_` only once this has greeted them.
     Trial trial_;
-    live::Administrator administrator_;
     Plant loaded_;
     Numbering known_;
     Directory wanted_;    ///< Has the rows of `loaded_`, with the running plant's numbers.

@@ -12,6 +12,7 @@ GatewayPoll::GatewayPoll(const live::StateFolder& state, Duration patience)
     : administrator_(std::in_place, loop_, state),
       patience_(patience),
       directory_(live::learn(state, administrator_->read(live::known_numbering(state).directory)).directory) {
+    if (const std::string doubt = administrator_->doubt(); !doubt.empty()) throw BadInput(doubt);
     for (const DeviceEntry& node : directory_.devices) {
         if (node.role == Role::gateway) requests_[node.name];
     }

@@ -7,7 +7,7 @@
 #include "punctual/core/overloaded.hpp"
 #include "punctual/gateway/directory_keeper.hpp"
 #include "punctual/live/provisioning/key_files.hpp"
-#include "punctual/live/provisioning/plant_numbers.hpp"
+#include "punctual/live/provisioning/lists_in_force.hpp"
 #include "punctual/live/provisioning/renewal_record.hpp"
 #include "punctual/live/provisioning/revoked_list.hpp"
 #include "punctual/plant/plant.hpp"
@@ -31,8 +31,11 @@ client::Access access_with_authority(const StateFolder& state) {
     return {exists(file) ? client::read_addresses(file) : client::Addresses{}, std::move(credential)};
 }
 
-Administrator::Administrator(net::Loop& loop, const StateFolder& state, const client::Addresses& other)
+Administrator::Administrator(net::Loop& loop, const StateFolder& state, const client::Addresses& other,
+                             InDoubt in_doubt)
     : state_(state),
+      in_doubt_(in_doubt),
+      seen_in_force_(lists_seen_in_force(state)),
       revoked_(revoked_clients(state)),
       keys_(readable_keys(state.root, read_founding_key(state)).value_or(PlantKeys{})),
       waker_(loop, host::machine_clock(), {[] { return never; }, [](Instant /*now*/) {}}),
@@ -67,7 +70,14 @@ GatewayLists Administrator::read(const Directory& known) {
     return std::exchange(lists_, {});
 }
 
+std::string Administrator::doubt() const {
+    const auto waits = [](const auto& link) { return link.second.report.unsure && !link.second.doubt.empty(); };
+    return !links_.empty() && std::ranges::all_of(links_, waits) ? links_.begin()->second.doubt : "";
+}
+
 Confirmations Administrator::revoke(const std::set<std::string>& names, const Voters& members) {
+    // The names would set the gateways serving.
+    if (const std::string why = doubt(); !why.empty()) throw BadInput(why);
     return write(wire::Revoked{{names.begin(), names.end()}}, members,
                  [&](const std::string& gateway) { return std::ranges::includes(saved_[gateway].revoked, names); });
 }
@@ -81,6 +91,7 @@ Confirmations Administrator::put_in_force(const Directory& directory) {
         if (saved_[gateway].directory.checksum == stamp.checksum) continue;
         throw std::runtime_error(fmt::format("{} has taken another change at the same time. Run this again", gateway));
     }
+    if (!result.confirmed.empty()) note_seen(directory);
     return result;
 }
 
@@ -148,14 +159,19 @@ void Administrator::greet(LinkId link, const wire::ListsSaved& report) {
         keys_ = StateKeys(state_).renewed;
         // Keys and lists revoke devices, so it must have them before it serves.
         wire_.send(link, encode_message<wire::FromAdministrator>(message, wire::Renewal{keys_}));
-        const wire::DirectoryUpdate known{plants_own_lists(state_)};
-        if (known.directory.version > report.directory.version)
-            wire_.send(link, encode_message<wire::FromAdministrator>(message, known));
+        if (seen_in_force_.version > report.directory.version)
+            wire_.send(link, encode_message<wire::FromAdministrator>(message, wire::DirectoryUpdate{seen_in_force_}));
+        if (in_doubt_ == InDoubt::wait)
+            links_.at(link).doubt = doubt_about_lists(state_, seen_in_force_, report.directory.version);
     }
     // Even if there are none: gateways that have all been restored wait to hear it.
-    wire_.send(link,
-               encode_message<wire::FromAdministrator>(message, wire::Revoked{{revoked_.begin(), revoked_.end()}}));
+    const wire::Revoked names{{revoked_.begin(), revoked_.end()}};
+    if (links_.at(link).doubt.empty()) wire_.send(link, encode_message<wire::FromAdministrator>(message, names));
     if (!request_.empty()) send_request(link);
+}
+
+void Administrator::note_seen(const Directory& lists) {
+    if (lists.version > seen_in_force_.version) note_in_force(state_, seen_in_force_ = lists);
 }
 
 void Administrator::send_request(LinkId link) {
@@ -187,6 +203,7 @@ void Administrator::on_link_message(Instant /*now*/, LinkId link, ByteView messa
                        from.has_read = true;
                        // The state folder may be from before some gateways were added.
                        if (lists.directory.version > lists_.version()) follow(lists.directory);
+                       note_seen(lists.directory);
                        lists_.add(from.gateway, std::move(lists));
                    },
                    [&](wire::RenewalState& state) { renewals_[from.gateway] = std::move(state); },

@@ -21,12 +21,19 @@ client::Access access_with_authority(const StateFolder& state);
 /// loop, and wait for as long as gateways keep answering.
 class Administrator final : private WireHost {
 public:
+    /// What restored gateways do if they may once have had newer lists: see `doubt_about_lists`.
+    enum class InDoubt : bool { wait, serve };
+
     /// Dials the gateways where the state folder has them, and at the `other` addresses too.
-    Administrator(net::Loop& loop, const StateFolder& state, const client::Addresses& other = {});
+    Administrator(net::Loop& loop, const StateFolder& state, const client::Addresses& other = {},
+                  InDoubt in_doubt = InDoubt::wait);
 
     /// `known` names the gateways until one has answered. A gateway that lacks some of the state folder's revoked names
-    /// or keys is given them first, and a restored one its lists: if all have been restored, nobody else has those.
+    /// or keys is given them first, and a restored one the last lists that were seen in force: if all have been
+    /// restored, nobody else has those.
     GatewayLists read(const Directory& known);
+    /// What the operator has to do, if every gateway in reach has been left to wait. Otherwise it is empty.
+    [[nodiscard]] std::string doubt() const;
     Confirmations revoke(const std::set<std::string>& names, const Voters& members);
     /// Throws std::runtime_error if a gateway has put other lists in force meanwhile.
     Confirmations put_in_force(const Directory& directory);
@@ -45,6 +52,7 @@ private:
         bool was_greeted = false;
         bool has_read = false;
         bool was_reminded = false;
+        std::string doubt;  ///< Why it has been left to wait.
         wire::ListsSaved report;
     };
 
@@ -54,6 +62,7 @@ private:
 
     /// Answers a gateway's first report, ahead of any request.
     void greet(LinkId link, const wire::ListsSaved& report);
+    void note_seen(const Directory& lists);
     void send_request(LinkId link);
     /// Sends what the state folder has and these lists lack, and asks for them again. Returns whether it had to.
     bool remind(LinkId link, const wire::Lists& lists);
@@ -65,6 +74,8 @@ private:
                         const std::function<bool(const std::string&)>& has_it);
 
     StateFolder state_;
+    InDoubt in_doubt_;
+    Directory seen_in_force_;
     std::set<std::string> revoked_;
     PlantKeys keys_;
     host::Waker waker_;
