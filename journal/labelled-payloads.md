@@ -44,7 +44,7 @@ Clients of 0.3.0 skip the label, and misread as they did. The rule that a size k
 
 ## Costs
 
-- A renamed value, or a unit in a spelling that `core/units` lacks, now stops a valve, and faults a sensor, until the file is copied.
+- A renamed value now stops a valve, and faults a sensor, until the file is copied. Units [no longer change](kept-units.md).
 - A stored row grows by 1 byte, by 5 more if it has values or units, and by up to 10 for limits.
 - A forged tag is tried with up to four meanings times four deadlines.
 

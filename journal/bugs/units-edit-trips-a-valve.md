@@ -5,7 +5,6 @@
 - **Cause.** Controllers seal with a new meaning at once, and the valve finds its file later.
 - **Fix.** Filling in a blank [keeps the meaning](../labelled-payloads.md#blank-units).
   So does a change between two usual spellings of a unit, which `core/units` lists. It leaves out any that could be another unit, such as `C` and `ton`.
-- **Left open.** Any other respelling looks like a change of units, so the valve refuses commands until it has its file. `apply` and `apply --dry-run` name such flows, but ask for no consent.
-  To close the gap, the valve would have to get its file first, and take both meanings for a while.
+- **Any other respelling** needs [the operator's word](../kept-units.md), and then stops nothing either.
 - **Cost.** Devices' files hold their flows' revisions.
-- **Tests.** `EditedUnits.FillingInABlank*`, `EditedUnits.AUsualRespelling*` and `Units.*`. `EditedUnits.KnownIssue*` shows what is left.
+- **Tests.** `EditedUnits.FillingInABlank*`, `EditedUnits.AUsualRespelling*` and `Units.*`.

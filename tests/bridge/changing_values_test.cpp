@@ -107,7 +107,10 @@ protected:
             std::tie(row.variables[0].name, row.variables[1].name) =
                 dice.one_of<std::pair<std::string, std::string>>({{"fill", "drain"}, {"outlet", "inlet"}});
         }
-        ASSERT_TRUE(revise_formats(next, lists, sim::midnight + dice.between(-48h, 48h)).empty());
+        // Earlier releases let units change, and plants still have the rows and files from that time.
+        const SameUnits any{"bar=kPa", "kPa=bar"};
+        ASSERT_TRUE(revise_formats(next, lists, sim::midnight + dice.between(-48h, 48h), any).empty());
+        std::erase_if(next.instruments.revisions, std::mem_fn(&FormatRevision::is_respelling));
         simulation->controller().act([&](ControlPort& port) { port.propose(next); });
         simulation->run_for(period);
         lists = simulation->controller().controller().directory();

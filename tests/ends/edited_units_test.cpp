@@ -5,6 +5,7 @@
 #include "punctual/core/fillings.hpp"
 #include "punctual/core/valve_verdict.hpp"
 #include "punctual/mesh/ends/grant_issuer.hpp"
+#include "punctual/values/revisions.hpp"
 #include "support/known_issue.hpp"
 
 namespace punctual::mesh {
@@ -20,6 +21,7 @@ protected:
 
     static Meaning in(const std::string& units) { return meaning_of(std::array{Variable{.units = units}}); }
 
+    /// As the releases did that let a flow's units change.
     void edit(std::initializer_list<const char*> edits) {
         for (const char* units : edits) {
             lists.instruments.listed.clear();
@@ -140,14 +142,18 @@ TEST_F(EditedUnits, AUsualRespellingStopsNeitherValveNorSensorWithEitherFile) {
     }
 }
 
-TEST_F(EditedUnits, KnownIssueAValveRefusesCommandsBetweenAnUnusualRespellingAndItsNewFile) {
+TEST_F(EditedUnits, ARespellingOnTheOperatorsWordStopsNeitherValveNorSensorWithEitherFile) {
     edit({"%"});
     copy_file();
-    ASSERT_TRUE(confirm());
-    edit({"% open"});
-    commands.clear();
-    confirm();
-    expect_known_issue(commands.size(), {.right = 1, .at_worst = 0U});
+    Directory next = lists;
+    for (Instrument& row : next.instruments.listed) row.variables.front().units = "% open";
+    ASSERT_THAT(revise_formats(next, lists, {}, {"%=% open"}), testing::IsEmpty());
+    root->set_directory(lists = next);
+    for (int file = 0; file < 2; ++file) {
+        EXPECT_EQ(read(), Label{in("% open")});
+        EXPECT_EQ(confirm(), Label{in("% open")});
+        copy_file();
+    }
 }
 
 }  // namespace

@@ -84,13 +84,13 @@ TEST_F(InstrumentColumns, KeepToTheirFlowWhenItIsNumberedSavedAndChanged) {
     const Numbering others = renumber(load_plant(folder).directory, {});
     valve("units", "%");
     const Numbering first = renumber(load_plant(folder).directory, others);
-    valve("values,fail_safe_value", "bool,off");
+    valve("values,fail_safe_value", "uint8[%],0");
     const Numbering second = renumber(load_plant(folder).directory, first);
     EXPECT_EQ(second.directory.version, first.directory.version + 1);
     EXPECT_EQ(to_text(differences(first.directory, second.directory).at(0)),
-              "~ flow XV: payload_bytes 5 -> 4, values float[%] -> bool, fail_safe_value (none) -> false");
+              "~ flow XV: payload_bytes 5 -> 4, values float[%] -> uint8[%], fail_safe_value (none) -> 0 %");
     EXPECT_EQ(parse_numbering(to_text(second), "").directory, second.directory);
-    valve("values", "int32");
+    valve("values", "int32[%]");
     EXPECT_THAT(mistakes_of([&] { renumber(load_plant(folder).directory, second); }),
                 ElementsAre(StartsWith("flows.csv: flow \"XV\" has run with the values \"float[%]\" in 5 bytes")));
 }

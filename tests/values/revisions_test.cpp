@@ -18,12 +18,22 @@ constexpr UtcTime day(int count) { return UtcTime{count * 24h}; }
 class Revisions : public testing::Test {
 protected:
     /// Puts the change in force, unless it has mistakes.
-    std::vector<std::string> change(int on_day, std::uint8_t bytes, const std::vector<Variable>& variables) {
+    std::vector<std::string> change(int on_day, std::uint8_t bytes, const std::vector<Variable>& variables,
+                                    const SameUnits& same = {}) {
         Directory next{.flows = {{"XV", "", {.payload_bytes = bytes}}}};
         next.instruments.add({.variables = variables});
-        auto mistakes = revise_formats(next, lists, day(on_day));
+        auto mistakes = revise_formats(next, lists, day(on_day), same);
         if (mistakes.empty()) lists = next;
         return mistakes;
+    }
+
+    /// Puts the change in force as the releases did that let a flow's units change.
+    void change_earlier(int on_day, std::uint8_t bytes, const std::vector<Variable>& variables) {
+        Directory next{.flows = {{"XV", "", {.payload_bytes = bytes}}}};
+        next.instruments.add({.variables = variables});
+        revise_formats(next, lists, day(on_day));
+        std::erase_if(next.instruments.revisions, std::mem_fn(&FormatRevision::is_respelling));
+        lists = next;
     }
 
     [[nodiscard]] PayloadFormat present() const { return format_of(lists, {}); }
@@ -51,9 +61,9 @@ TEST_F(Revisions, StoredRowsKeepTheTypesAndUnitsThatTheyHad) {
     const Payload half = present().pack({0.5});
     change(10, 5, {{.units = "bar"}});
     const Payload in_bar = present().pack({0.5});
-    change(5, 5, {{.units = "psi"}});
+    change_earlier(5, 5, {{.units = "psi"}});
     const Payload in_psi = present().pack({0.5});
-    change(30, 4, {{.type = boolean}});
+    change_earlier(30, 4, {{.type = boolean}});
     EXPECT_EQ(stored(half), "0.5");
     EXPECT_EQ(stored(in_bar), "0.5 bar");
     EXPECT_EQ(stored(in_psi), "0.5 psi");
@@ -70,7 +80,7 @@ TEST_F(Revisions, RowsOfAnEarlierReleaseKeepTheUnitsAndLimitsThatTheyHadAtTheUpg
     lists.ranges = {{{}, {0, 10}}};
     const std::array rows{unlabelled(5), unlabelled(20)};
     for (const char* units : {"bar", "kPa", "psi"}) {
-        change(5, 5, {{.units = units}});
+        change_earlier(5, 5, {{.units = units}});
         EXPECT_EQ(stored(rows[0]), "5 bar");
         EXPECT_EQ(stored(rows[1]), "20 bar: 20 is over its max of 10");
     }
@@ -80,7 +90,7 @@ TEST_F(Revisions, RowsOfAnEarlierReleaseKeepTheUnitsAndLimitsThatTheyHadAtTheUpg
 TEST_F(Revisions, RowsOfAnEarlierReleaseUnderWhichTheUnitsChangedSayThatTheirsAreNotKnown) {
     lists = {};
     change(10, 5, {{.units = "bar"}});
-    change(20, 5, {{.units = "kPa"}});
+    change_earlier(20, 5, {{.units = "kPa"}});
     lists.unlabelled.clear();
     EXPECT_EQ(stored(unlabelled(5)),
               "5: an earlier release stored it without saying whether it is float[bar] or float[kPa]");
@@ -88,7 +98,7 @@ TEST_F(Revisions, RowsOfAnEarlierReleaseUnderWhichTheUnitsChangedSayThatTheirsAr
 
 TEST_F(Revisions, RowsOfAnEarlierReleaseUnderWhichBlankUnitsWereFilledInAreSound) {
     for (const char* units : {"bar", ""}) {
-        change(10, 5, {{.units = units}});
+        change_earlier(10, 5, {{.units = units}});
         lists.unlabelled.clear();
         EXPECT_EQ(stored(unlabelled(5)), "5 bar");
     }
@@ -96,7 +106,7 @@ TEST_F(Revisions, RowsOfAnEarlierReleaseUnderWhichBlankUnitsWereFilledInAreSound
 
 TEST_F(Revisions, OnlyTheFirstUnitsThatFillABlankKeepItsMeaning) {
     const auto keeps_it = [&](const char* units) {
-        change(10, 5, {{.units = units}});
+        change_earlier(10, 5, {{.units = units}});
         return original_meaning(lists.instruments, {}) == Meaning::bare_float;
     };
     EXPECT_TRUE(keeps_it("bar"));
@@ -113,7 +123,7 @@ TEST_F(Revisions, AProgramMayKeepItsFormatWhileBlanksAreFilledInOneByOne) {
     change(20, 9, {{"a", float32, "bar"}, {"b"}});
     change(30, 9, {{"a", float32, "bar"}, {"b", float32, "K"}});
     EXPECT_EQ(sent(), present().label());
-    change(40, 9, {{"a", float32, "kPa"}, {"b", float32, "K"}});
+    change_earlier(40, 9, {{"a", float32, "kPa"}, {"b", float32, "K"}});
     EXPECT_TRUE(sent().outdated);
 }
 
@@ -121,8 +131,61 @@ TEST_F(Revisions, ALastValueOutlastsTheFillingInOfItsUnitsButNoChangeOfThem) {
     const Payload last = present().pack({5});
     change(10, 5, {{.units = "bar"}});
     EXPECT_THAT(present().unpack(last).numbers, ElementsAre(5));
-    change(20, 5, {{.units = "kPa"}});
+    change_earlier(20, 5, {{.units = "kPa"}});
     EXPECT_THAT(present().unpack(last).numbers, IsEmpty());
+}
+
+TEST_F(Revisions, AFlowKeepsItsUnits) {
+    lists = {};
+    change(10, 5, {{.units = "%"}});
+    EXPECT_THAT(change(20, 5, {{.units = "mm"}}), ElementsAre(HasSubstr("has had the units \"%\"")));
+    EXPECT_THAT(change(20, 5, {{}}), ElementsAre(HasSubstr("put them back")));
+    EXPECT_THAT(change(20, 6, {{"lift", int16, "mm"}}), ElementsAre(HasSubstr("has had the units")));
+    EXPECT_THAT(change(20, 5, {{.units = "mm"}}, {"%=% open", "mm=%"}), ElementsAre(HasSubstr("\"%=mm\"")));
+    EXPECT_THAT(change(20, 5, {{.units = "percent"}}), IsEmpty());
+}
+
+TEST_F(Revisions, AFlowGetsNoOtherUnitsByWayOfABlankOrARemoval) {
+    change(10, 9, {{"a", float32, "bar"}, {"b", float32, "K"}});
+    ASSERT_THAT(change(20, 5, {{"a"}}), IsEmpty());
+    EXPECT_THAT(change(30, 5, {{"a", float32, "psi"}}), ElementsAre(HasSubstr("\"bar\"")));
+    EXPECT_THAT(change(30, 9, {{"a"}, {"c", float32, "kg"}}), ElementsAre(HasSubstr("\"K\"")));
+    Directory without;
+    inherit(without, lists);
+    lists = without;
+    EXPECT_THAT(change(40, 5, {{"a", float32, "psi"}}), ElementsAre(HasSubstr("\"bar\"")));
+}
+
+TEST_F(Revisions, AFlowKeepsTheLastUnitsThatAnEarlierReleaseGaveIt) {
+    for (const char* units : {"bar", "kPa"}) change_earlier(10, 5, {{.units = units}});
+    EXPECT_THAT(change(20, 5, {{.units = "kPa"}}), IsEmpty());
+    EXPECT_THAT(change(20, 5, {{.units = "bar"}}), ElementsAre(HasSubstr("\"kPa\"")));
+}
+
+TEST_F(Revisions, ARespellingKeepsTheMeaningAndMayBeTakenBack) {
+    lists = {};
+    change(10, 5, {{.units = "%"}});
+    const Payload first = present().pack({5});
+    const auto respell = [&](const char* units, const SameUnits& same) {
+        ASSERT_THAT(change(20, 5, {{.units = units}}, same), IsEmpty()) << units;
+        EXPECT_EQ(original_meaning(lists.instruments, {}), first.label.meaning) << units;
+        EXPECT_THAT(present().unpack(first).numbers, ElementsAre(5));
+        EXPECT_EQ(label_to_send(first.label, present().label(), lists.instruments, {}), present().label());
+        EXPECT_EQ(stored(first), "5 %");
+    };
+    respell("% open", {"%=% open"});
+    EXPECT_EQ(stored(present().pack({6})), "6 % open");
+    respell("%", {});
+    respell("% open", {});
+    respell("", {"% open="});
+    respell("% lift", {"% open=% lift"});
+}
+
+TEST_F(Revisions, ARespellingHidesNoOtherChange) {
+    change(10, 9, {{"a", float32, "%"}, {"b"}});
+    const Payload old = present().pack({1, 2});
+    ASSERT_THAT(change(20, 9, {{"a", float32, "% open"}, {"c"}}, {"%=% open"}), IsEmpty());
+    EXPECT_THAT(present().unpack(old).numbers, IsEmpty());
 }
 
 TEST(Meanings, StayWhatStoredRowsHold) {

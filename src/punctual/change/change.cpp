@@ -89,7 +89,12 @@ client::Addresses with_those_of(net::Loop& loop, const live::StateFolder& state,
     return all;
 }
 
-/// Without one, no number is known to be free, and no change could be confirmed.
+/// The plant's files are about to settle which lists hold, so restored gateways need wait no longer.
+live::Administrator::InDoubt in_doubt(const Options& options) {
+    return options.dry_run ? live::Administrator::InDoubt::wait : live::Administrator::InDoubt::serve;
+}
+
+/// Without a majority, no number is known to be free, and no change could be confirmed.
 void require_majority(const live::GatewayLists& lists, const Directory& known, bool recalls_leaver) {
     const live::Voters members = lists.members(known);
     const std::vector<std::string> unread = lists.unread(members);
@@ -133,8 +138,9 @@ Change::Change(net::Loop& loop, live::StateFolder state, net::Credential command
     : options_(std::move(options)),
       state_(std::move(state)),
       lock_(lock(state_)),
-      trial_(loop, {with_those_of(loop, state_, options_), std::move(commander)}),
-      administrator_(loop, state_, options_.addresses),
+      addresses_(with_those_of(loop, state_, options_)),
+      administrator_(loop, state_, options_.addresses, in_doubt(options_)),
+      trial_(loop, {addresses_, std::move(commander)}),
       loaded_(std::move(loaded)) {
     const bool dry_run = options_.dry_run;
     administrator_.follow(trial_.directory());
@@ -155,7 +161,7 @@ Change::Change(net::Loop& loop, live::StateFolder state, net::Credential command
     if (const std::set<std::string> in_force = gateway_names(running_);
         known_.directory.membership.steps == running_.membership.steps && gateway_names(known_.directory) != in_force) {
         if (gateway_names(loaded_.directory) == in_force) {
-            known_ = renumber(loaded_.directory, known_);
+            known_ = renumber(loaded_.directory, known_, loaded_.same_units);
         } else if (impossible.count() == 0) {
             impossible.add("devices.csv", 0,
                            "`provision` has changed the gateways, which needs a restart of the plant");
@@ -163,7 +169,7 @@ Change::Change(net::Loop& loop, live::StateFolder state, net::Credential command
     }
     if (impossible.count() > 0 && !dry_run && written.version < running_.version) live::save_numbering(state_, known_);
     take_channels(live::first_channels(state_, lists), impossible);
-    wanted_ = renumber(loaded_.directory, known_, std::move(impossible)).directory;
+    wanted_ = renumber(loaded_.directory, known_, loaded_.same_units, std::move(impossible)).directory;
     left_on_trial_ = live::discount_open_trial(state_, running_);
     differences_ = punctual::differences(running_, wanted_);
     for (const FlowEntry& flow : running_.flows) before_[flow.spec.id] = flow;
@@ -582,7 +588,7 @@ void Change::put_in_force(Outcome& outcome, const std::optional<GatewayStep>& st
         plant.directory.membership = after(*step, known_.directory, new_addresses_.value().of(step->gateway));
     }
     live::list_gateways(plant, gateways, known_, state_);
-    const Numbering next = renumber(plant.directory, known_);
+    const Numbering next = renumber(plant.directory, known_, plant.same_units);
     // The version is higher too if a change was cut short between the devices' files and the gateways.
     if (!std::exchange(files_outdated_, false) && next.directory.version == trial_.directory().version)
         return trial_.keep_watching_during([&] { live::save_numbering(state_, known_ = next); });

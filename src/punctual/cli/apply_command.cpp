@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "punctual/air/survey.hpp"
 #include "punctual/change/change.hpp"
 #include "punctual/change/last_will.hpp"
 #include "punctual/cli/command.hpp"
@@ -65,9 +64,10 @@ void print_text(const Lines& differences, const change::Outcome& outcome, const 
 class ApplyCommand final : public Command {
 public:
     void declare(Arguments& arguments) override {
-        arguments.add("PLANT", folder_, "The plant's folder, with its edited lists").required();
+        arguments.add("PLANT", files_.folder, "The plant's folder, with its edited lists").required();
         running_.declare_state(arguments);
         running_.declare_access(arguments);
+        files_.declare_same_units(arguments);
         arguments.flag("--dry-run", dry_run_, "Show the difference, and change nothing");
         arguments.add("--watch", watch_s_, "How long to watch a flow that asks for more, before the change and after")
             .between(6, 3600)
@@ -87,9 +87,8 @@ public:
     }
 
     ExitStatus run() override {
-        Plant plant = load_plant(folder_);
-        check_traces(plant);
-        running_.choose_plant(folder_);
+        const Plant plant = files_.load();
+        running_.choose_plant(files_.folder);
         const client::Access access = running_.access(LivePlantOptions::Use::commanding);
         client::require_change_right(net::identity_of(access.credential));
         const auto say = [this](const std::string& text) {
@@ -99,7 +98,7 @@ public:
         const live::StateFolder state = running_.state();
         const change::Options options{dry_run_,
                                       addresses_ ? client::read_addresses(*addresses_) : client::Addresses{},
-                                      live::channels_to_apply(state, folder_),
+                                      live::channels_to_apply(state, files_.folder),
                                       files_copied_,
                                       from_seconds(wait_s_),
                                       say};
@@ -110,7 +109,7 @@ public:
         });
         net::Loop loop;
         change::Change change(loop, state, access.credential, plant, options);
-        const Lines edited = live::edited_settings(state, folder_, plant, change.running_for());
+        const Lines edited = live::edited_settings(state, files_.folder, plant, change.running_for());
         // Until it has the lock, whatever is unsettled belongs to another `apply`.
         if (!dry_run_) will.sign();
         Lines differences;
@@ -134,7 +133,7 @@ public:
     }
 
 private:
-    std::filesystem::path folder_;
+    PlantOptions files_;
     LivePlantOptions running_;
     bool dry_run_ = false;
     bool files_copied_ = false;

@@ -5,7 +5,9 @@
 
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/shared_options.hpp"
+#include "punctual/mesh/frame/message.hpp"
 #include "punctual/planner/sole_relays.hpp"
+#include "punctual/plant/cautions.hpp"
 #include "punctual/plant/numbering.hpp"
 #include "punctual/values/json.hpp"
 
@@ -36,7 +38,26 @@ nlohmann::ordered_json as_read(const Plant& plant) {
                                  {"loop", loop}});
     }
     for (const auto& [flow, format] : formats_of(directory)) json["flows"][number(flow)].update(columns_of(format));
+    json["cautions"] = nlohmann::ordered_json::array();
+    for (const auto& cautions : {ignored_column_cautions(plant), valve_cautions(plant)}) {
+        for (const auto& [kind, names, text] : cautions)
+            json["cautions"].push_back({{"kind", kind}, {"names", names}, {"text", text}});
+    }
     return json;
+}
+
+/// Such a flow is still carried, so no other command refuses it.
+void check_q(const Directory& directory) {
+    constexpr double highest_q = mesh::q_classes.back();
+    Mistakes mistakes;
+    for (const FlowEntry& flow : directory.flows) {
+        if (flow.spec.q <= highest_q) continue;
+        mistakes.add(
+            "flows.csv", 0,
+            fmt::format("flow {} can never be admitted: its q is {}, and the highest that can be promised is {}",
+                        shown(flow.name), flow.spec.q, highest_q));
+    }
+    mistakes.throw_if_any();
 }
 
 class CheckCommand final : public Command {
@@ -59,14 +80,16 @@ public:
         };
         // As the plant's first provisioning would.
         attempt([&] { renumber(plant.directory, {}); });
+        attempt([&] { check_q(plant.directory); });
         attempt([&] { planner::check_sole_relays(plant); });
         for (const std::string& file : scenarios_) attempt([&] { load_scenario(file, plant); });
         if (!mistakes.empty()) throw BadInput(fmt::format("{}", fmt::join(mistakes, "\n")));
 
         if (json_) {
-            fmt::print("{}\n", as_read(plant).dump(2));
+            fmt::print("{}\n", as_read(plant).dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
             return ExitStatus::ok;
         }
+        for (const Caution& caution : valve_cautions(plant)) fmt::print(stderr, "Warning: {}.\n", caution.text);
         const auto& devices = plant.directory.devices;
         const auto gateways = std::ranges::count(devices, Role::gateway, &DeviceEntry::role);
         fmt::print("{}: no mistakes. Gateways: {}, other devices: {}, flows: {}, scenarios: {}.\n", plant.name,

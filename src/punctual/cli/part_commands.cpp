@@ -61,7 +61,7 @@ public:
     }
 
     ExitStatus run() override {
-        const Plant plant = options.plant.load();
+        const Plant plant = load_plant(options.plant.folder, options.plant.overrides);
         live::play_controller({folder}, plant, options.load_scenario(plant));
         return ExitStatus::ok;
     }

@@ -17,6 +17,7 @@ class ProvisionCommand final : public Command {
 public:
     void declare(Arguments& arguments) override {
         options_.plant.declare(arguments);
+        options_.plant.declare_same_units(arguments);
         arguments.add("--addresses", addresses_, "A TOML file that says where the air and each gateway listen")
             .required()
             .called("FILE");
@@ -33,8 +34,8 @@ public:
         const live::StateLease lease(state_ ? live::StateFolder{*state_}
                                             : live::usual_state_folder(options_.plant.folder));
         const net::Descriptor lock = live::lock_for_change(lease.folder());
-        const live::Running running = live::consult_gateways(
-            lease.folder(), {.loaded = plant.directory, .addresses = addresses, .recover = recover_});
+        const live::Running running =
+            live::consult_gateways(lease.folder(), {.loaded = plant, .addresses = addresses, .recover = recover_});
         for (const std::string& held : live::hold_back(lease.folder(), running, plant, addresses, recover_))
             fmt::print(stderr, "{}\n", held);
         live::provision(lease.folder(), plant, addresses,

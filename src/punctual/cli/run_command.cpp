@@ -12,6 +12,7 @@ class RunCommand final : public Command {
 public:
     void declare(Arguments& arguments) override {
         options_.declare(arguments);
+        options_.plant.declare_same_units(arguments);
         arguments.add("--state", settings_.state, "Keep keys, numbers and the gateways' disks in this folder")
             .called("DIR");
         arguments.add("--addresses", settings_.addresses, "Listen where this file says, not on free loopback ports")

@@ -1,7 +1,10 @@
 #include "punctual/cli/shared_options.hpp"
 
+#include <fmt/core.h>
+
 #include "punctual/air/survey.hpp"
-#include "punctual/mesh/station_config.hpp"
+#include "punctual/plant/cautions.hpp"
+#include "punctual/plant/words.hpp"
 
 namespace punctual::cli {
 
@@ -11,10 +14,25 @@ void PlantOptions::declare(Arguments& arguments) {
         .called("KEY=VALUE");
 }
 
+void PlantOptions::declare_same_units(Arguments& arguments) {
+    arguments.add("--same-units", same_units, "These edits of units change no number, as in '%=% open'")
+        .called("OLD=NEW");
+}
+
 Plant PlantOptions::load() const {
+    for (const std::string& claim : same_units) {
+        if (claim.find('=') == std::string::npos)
+            throw BadInput(fmt::format("--same-units: {} is not OLD=NEW", shown(claim)));
+    }
     Plant plant = load_plant(folder, overrides);
+    plant.same_units = {same_units.begin(), same_units.end()};
     check_traces(plant);
+    name_ignored_columns(plant);
     return plant;
+}
+
+void name_ignored_columns(const Plant& plant) {
+    for (const Caution& caution : ignored_column_cautions(plant)) fmt::print(stderr, "Warning: {}.\n", caution.text);
 }
 
 void RunOptions::declare(Arguments& arguments, Record with_record) {

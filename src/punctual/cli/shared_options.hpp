@@ -14,10 +14,16 @@ namespace punctual::cli {
 struct PlantOptions {
     std::filesystem::path folder;
     std::vector<std::string> overrides;
+    std::vector<std::string> same_units;
 
     void declare(Arguments& arguments);
+    /// For a command that changes the lists of a plant that has run.
+    void declare_same_units(Arguments& arguments);
     [[nodiscard]] Plant load() const;
 };
+
+/// On the standard error, so that it spoils no output that a program reads.
+void name_ignored_columns(const Plant& plant);
 
 /// PLANT [SCENARIO] [--record DIR] [--settle SECONDS] [--seed N] [--json] [--set radio.KEY=VALUE]...
 struct RunOptions {

@@ -3,6 +3,7 @@
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/live_options.hpp"
 #include "punctual/cli/refusal_news.hpp"
+#include "punctual/cli/shared_options.hpp"
 #include "punctual/client/link_watch.hpp"
 #include "punctual/page/live_source.hpp"
 #include "punctual/page/saved_source.hpp"
@@ -31,6 +32,7 @@ public:
             throw BadInput(folder_.string() + " is a record that has no map: punctual view PLANT RECORD");
         auto read_at = saved_at();
         const Plant plant = load_plant(folder_);
+        name_ignored_columns(plant);
         if (record_) return serve(loop, *page::saved_source(plant, *record_));
 
         live_.choose_plant(folder_);

@@ -19,7 +19,10 @@ Fillings::Fillings(std::span<const FormatRevision> revisions) {
     Meaning previous = Meaning::unstated;
     for (const FormatRevision& revision : revisions) {
         const Meaning meaning = meaning_of(revision.variables);
-        if (!fullest.contains(original(meaning))) {
+        if (revision.is_respelling() && previous != Meaning::unstated) {
+            originals_[meaning] = previous;
+            fullest[previous] = revision.variables;
+        } else if (!fullest.contains(original(meaning))) {
             for (const auto& [earlier, variables] : fullest) {
                 if (fills_in(variables, revision.variables) && fills_in(revision.variables, variables))
                     originals_[meaning] = earlier;

@@ -10,16 +10,16 @@ namespace punctual {
 bool fills_in(std::span<const Variable> fuller, std::span<const Variable> sparser);
 
 /// Those of a flow's revisions that only respelt units or filled in blank ones, and so changed no value.
-/// A blank is filled in once: after `float`, `float[bar]` and `float` again, `float[kPa]` is a change, since a device
-/// may still have bar.
+/// Earlier releases let units change, so a blank is filled in once: after `float`, `float[bar]` and `float` again,
+/// `float[kPa]` is a change, since a device may still have bar.
 class Fillings {
 public:
     Fillings() = default;
     /// The oldest first.
     explicit Fillings(std::span<const FormatRevision> revisions);
 
-    /// The meaning that the row had before any of its units were filled in. Commands are sealed with it, so that a
-    /// valve opens them with its file from before the filling or after.
+    /// The meaning that the row had before any of its units were filled in or respelt. Commands are sealed with it,
+    /// so that a valve opens them with its file from before the edit or after.
     [[nodiscard]] Meaning original(Meaning meaning) const;
     [[nodiscard]] bool empty() const { return originals_.empty(); }
 

@@ -40,7 +40,7 @@ void carry_membership(Directory& next, const Directory& previous) {
 
 }  // namespace
 
-Numbering renumber(const Directory& loaded, const Numbering& previous, Mistakes mistakes) {
+Numbering renumber(const Directory& loaded, const Numbering& previous, const SameUnits& same_units, Mistakes mistakes) {
     Numbering next = previous;
     next.directory = loaded;
     carry_membership(next.directory, previous.directory);
@@ -79,7 +79,7 @@ Numbering renumber(const Directory& loaded, const Numbering& previous, Mistakes 
     for (FlowRange& range : next.directory.ranges) range.flow = new_ids.at(range.flow);
     for (Instrument& instrument : next.directory.instruments.listed) instrument.flow = new_ids.at(instrument.flow);
     const UtcTime now = std::chrono::floor<Duration>(std::chrono::system_clock::now());
-    for (const std::string& cause : revise_formats(next.directory, previous.directory, now))
+    for (const std::string& cause : revise_formats(next.directory, previous.directory, now, same_units))
         mistakes.add("flows.csv", 0, cause);
     mistakes.throw_if_any();
     // A step that passes over a stage passes over that stage's version too: see `GatewayStep::by_majority`.

@@ -7,6 +7,7 @@
 
 #include "punctual/core/directory.hpp"
 #include "punctual/plant/mistakes.hpp"
+#include "punctual/values/kept_units.hpp"
 
 namespace punctual {
 
@@ -40,9 +41,10 @@ struct Numbering {
 /// scenarios right. From an empty Numbering, the result is the loaded directory itself.
 /// The version goes up if the lists differ. A device gets a higher hardware count whenever its column goes up, and when
 /// it comes back after its removal, so that its revoked key stays revoked. Throws BadInput when the numbers are used
-/// up, and for a flow whose name has ever belonged to another device or direction. Any `mistakes` of the caller's are
-/// thrown with those.
-Numbering renumber(const Directory& loaded, const Numbering& previous, Mistakes mistakes = {});
+/// up, and for a flow whose name has ever belonged to another device or direction, or has had other units. Any
+/// `mistakes` of the caller's are thrown with those.
+Numbering renumber(const Directory& loaded, const Numbering& previous, const SameUnits& same_units = {},
+                   Mistakes mistakes = {});
 
 /// Takes in all that the directory in force knows. Where the two clash, `running` is right. The result's directory has
 /// the lists of `running` and no more of a past, or else a higher version. No new flow gets a number below

@@ -180,8 +180,8 @@ bool still_hold(const LoadLimits& planned, const Plant& plant) {
 }  // namespace
 
 Plant load_plant(const std::filesystem::path& folder, const std::vector<std::string>& overrides) {
-    std::error_code ignored;
-    if (!std::filesystem::is_directory(folder, ignored)) {
+    std::error_code unreadable;
+    if (!std::filesystem::is_directory(folder, unreadable)) {
         throw BadInput(folder.string() + ": not a folder; a plant is one with plant.toml, devices.csv and flows.csv");
     }
     Mistakes mistakes;
@@ -206,6 +206,10 @@ Plant load_plant(const std::filesystem::path& folder, const std::vector<std::str
          .repeatable = {"description"}},
         mistakes);
     read_flows(flows, devices.readable() ? &device_names.index() : nullptr, plant.directory);
+    for (const Sheet* sheet : {&devices, &flows}) {
+        if (IgnoredColumns ignored = sheet->ignored_columns(); !ignored.headings.empty())
+            plant.ignored_columns.push_back(std::move(ignored));
+    }
     plant.load_limits = read_load_limits(folder, mistakes);
     if (plant.load_limits && !still_hold(*plant.load_limits, plant)) plant.load_limits.reset();
     mistakes.throw_if_any();

@@ -11,6 +11,7 @@
 #include "punctual/core/directory.hpp"
 #include "punctual/plant/load_limits.hpp"
 #include "punctual/radio/radio.hpp"
+#include "punctual/values/kept_units.hpp"
 
 namespace punctual {
 
@@ -41,7 +42,7 @@ struct RadioSettings {
     double capture_db = 3;
     std::uint64_t site_seed = 0;
     std::optional<std::filesystem::path> links;        ///< A k7 trace, resolved against the plant's folder.
-    std::optional<std::filesystem::path> noise_trace;  ///< Likewise.
+    std::optional<std::filesystem::path> noise_trace;  ///< A trace of noise, resolved against the same.
 };
 
 struct Position {
@@ -49,6 +50,13 @@ struct Position {
     double y_m = 0;
 
     bool operator==(const Position&) const = default;
+};
+
+/// The columns of one file that nothing reads.
+struct IgnoredColumns {
+    std::string file;
+    std::vector<std::string> headings;  ///< As the file has them. One that has cells but no heading is "column N".
+    std::vector<std::string> absent;    ///< The optional columns that the file lacks, which they may have meant.
 };
 
 /// A plant's folder, read and checked. Protocol logic gets only the directory and the hardware.
@@ -60,6 +68,8 @@ struct Plant {
     std::vector<std::optional<Position>> positions;
     /// What `plan --save` found, unless that was with other gateways or another number of radios.
     std::optional<LoadLimits> load_limits;
+    std::vector<IgnoredColumns> ignored_columns;  ///< Of the files that have any.
+    SameUnits same_units;                         ///< From the command line, for `renumber`.
 };
 
 /// Numbers devices and flows from 0 in the order of their rows. Throws BadInput.

@@ -134,12 +134,16 @@ void Sheet::read_header(const CsvRow& header, const Layout& layout) {
         if (std::erase(absent, name) > 0) {
             columns_.emplace(name, places_in_file_.size());
             places_in_file_.push_back(i);
-        } else if (columns_.contains(name)) {
-            if (!has(layout.repeatable, name)) place.blame(fmt::format("the column {} is there twice", name));
-        } else {
+            continue;
+        }
+        if (!header.cells[i].empty()) ignored_[i] = header.cells[i];
+        if (!columns_.contains(name)) {
             others.push_back(i);
+        } else if (!has(layout.repeatable, name)) {
+            place.blame(fmt::format("the column {} is there twice", name));
         }
     }
+    absent_.assign(absent.begin(), absent.end());
     // Other columns are the user's own, unless one looks like a column that we would otherwise fill with defaults.
     for (const std::size_t other : others) {
         const std::string& heading = header.cells[other];
@@ -189,6 +193,10 @@ void Sheet::read_rows(std::string_view text, char separator, const CsvRow& heade
             mistakes_.add(file_, row.line,
                           fmt::format("{} cells, but the header has {}; put quotes around a cell that has {:?} in it",
                                       row.cells.size(), header.cells.size(), separator));
+        }
+        for (std::size_t i = 0; i < std::min(row.cells.size(), header.cells.size()); ++i) {
+            if (header.cells[i].empty() && !row.cells[i].empty() && !ignored_.contains(i))
+                ignored_[i] = fmt::format("column {}", i + 1);
         }
         CsvRow& kept = rows_.emplace_back(CsvRow{row.line});
         for (const std::size_t place : places_in_file_) {
@@ -247,6 +255,12 @@ std::vector<Sheet::Row> Sheet::rows() const {
     rows.reserve(rows_.size());
     for (const CsvRow& row : rows_) rows.emplace_back(*this, row);
     return rows;
+}
+
+IgnoredColumns Sheet::ignored_columns() const {
+    IgnoredColumns columns{.file = std::filesystem::path(file_).filename(), .absent = absent_};
+    for (const auto& [place, heading] : ignored_) columns.headings.push_back(heading);
+    return columns;
 }
 
 std::string Sheet::line_of(const std::map<std::string, std::string>& cells) const {

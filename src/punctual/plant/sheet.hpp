@@ -5,6 +5,7 @@
 
 #include "punctual/plant/csv_rows.hpp"
 #include "punctual/plant/mistakes.hpp"
+#include "punctual/plant/plant.hpp"
 
 namespace punctual {
 
@@ -67,6 +68,8 @@ public:
     [[nodiscard]] bool has_column(std::string_view name) const { return columns_.contains(name); }
     [[nodiscard]] Place whole_file() const { return {mistakes_, file_}; }
     [[nodiscard]] std::vector<Row> rows() const;
+    /// Whoever loads the file must name these, since the user may think that they count.
+    [[nodiscard]] IgnoredColumns ignored_columns() const;
     /// A new row in this file's layout, from cells by their columns. They must need no quotes.
     [[nodiscard]] std::string line_of(const std::map<std::string, std::string>& cells) const;
 
@@ -83,6 +86,8 @@ private:
     std::size_t width_ = 0;                                    ///< The header's cells.
     std::map<std::string, std::size_t, std::less<>> columns_;  ///< Places in `rows_`.
     std::vector<std::size_t> places_in_file_;
+    std::map<std::size_t, std::string> ignored_;  ///< Headings, by their places in the file.
+    std::vector<std::string> absent_;
     std::map<std::string, Lookalike> lookalikes_;  ///< By their names in `columns_`.
     std::vector<CsvRow> rows_;                     ///< Without the user's own columns, of which there may be thousands.
     std::optional<char> decimal_mark_;

@@ -24,7 +24,7 @@ std::string first_moved(const std::vector<FormatRevision>& past, const std::vect
     return {};
 }
 
-std::string mistake_of(const PayloadFormat& format, const std::vector<FormatRevision>& past) {
+std::string mistake_of(const PayloadFormat& format, const std::vector<FormatRevision>& past, const SameUnits& same) {
     const std::size_t bytes = bytes_of(format.variables());
     const std::size_t count = format.variables().size();
     const std::vector<double>& fail_safe = format.instrument().fail_safe;
@@ -32,6 +32,8 @@ std::string mistake_of(const PayloadFormat& format, const std::vector<FormatRevi
         (!fail_safe.empty() && fail_safe.size() != count))
         return fmt::format("needs 1 to {} values that fit its payload, all or none with a fail-safe", most_variables);
     const std::string moved = first_moved(past, format.variables());
+    // A value that has moved takes its units to another place, and is the better thing to be told of.
+    if (std::string other = other_units(past, format.variables(), same); moved.empty() && !other.empty()) return other;
     const auto rival = [&](std::size_t size) {
         return std::ranges::find_if(past, [&](const FormatRevision& old) {
             return old.payload_bytes == size && !same_layout(old.variables, format.variables());
@@ -71,7 +73,8 @@ std::vector<UnlabelledPast> unlabelled_after(const std::map<FlowId, PayloadForma
 
 }  // namespace
 
-std::vector<std::string> revise_formats(Directory& next, const Directory& before, UtcTime now) {
+std::vector<std::string> revise_formats(Directory& next, const Directory& before, UtcTime now,
+                                        const SameUnits& same_units) {
     std::map<FlowId, PayloadFormat> old_formats = formats_of(before);
     // One that left no revision had a bare float of the default size.
     for (const RemovedFlow& flow : before.past.flows)
@@ -85,9 +88,12 @@ std::vector<std::string> revise_formats(Directory& next, const Directory& before
         std::vector<FormatRevision> all(kept.begin(), kept.end());
         if (const auto old = old_formats.find(flow.spec.id); all.empty() && old != old_formats.end())
             all.push_back(revision_of(old->second, {}));
-        if (const std::string mistake = mistake_of(format, all); !mistake.empty())
+        if (const std::string mistake = mistake_of(format, all, same_units); !mistake.empty())
             mistakes.push_back(fmt::format("flow {:?} {}", flow.name, mistake));
-        all.push_back(revision_of(format, all.empty() ? UtcTime{} : std::max(now, all.back().since + 1us)));
+        const auto next_time = [&] { return all.empty() ? UtcTime{} : std::max(now, all.back().since + 1us); };
+        if (auto spelling = all.empty() ? std::nullopt : respelt(all.back().variables, format.variables()))
+            all.push_back({.flow = flow.spec.id, .since = next_time(), .variables = *std::move(spelling)});
+        all.push_back(revision_of(format, next_time()));
         const auto says_nothing = [&](const FormatRevision& revision) {
             return revision.payload_bytes == flow.spec.payload_bytes && revision.variables == Instrument{}.variables;
         };

@@ -1,15 +1,18 @@
 #pragma once
 
+#include "punctual/values/kept_units.hpp"
 #include "punctual/values/payload_format.hpp"
 
 // A flow's values may change over its life, and a device may go on with an old file for months. A payload's label says
-// which values it holds. Release 0.3.0 knew no labels, and its stored rows and its clients go by the payload's size.
-// So each size of a flow's payload has one layout for good.
+// which values it holds. Bare bytes have no label, nor have the rows that 0.3.0 stored, so only their size tells.
+// Hence each size of a flow's payload has one layout for good.
 namespace punctual {
 
 /// Gives `next` the revisions of `before`, and one from `now` for each flow whose values or size have changed.
-/// Returns the mistakes, in words: each flow that would give one size a second layout, or whose values don't fit.
-std::vector<std::string> revise_formats(Directory& next, const Directory& before, UtcTime now);
+/// Returns the mistakes, in words: each flow that would get other units, or give one size a second layout, or whose
+/// values don't fit. `apply`, `provision`, `run` and a program's `propose` all go by this.
+std::vector<std::string> revise_formats(Directory& next, const Directory& before, UtcTime now,
+                                        const SameUnits& same_units = {});
 
 /// A stored payload's values, with the format that gives their names and units.
 struct StoredValues {

@@ -130,7 +130,7 @@ Report run_plant(const RunSettings& settings, Plant plant, const Scenario& scena
     client::Addresses addresses = settings.addresses ? client::read_addresses(*settings.addresses)
                                                      : free_addresses(state, plant.directory, ports);
     const Running running =
-        consult_gateways(state, {plant.directory, addresses, gateways_started_here(settings, plant.directory), true});
+        consult_gateways(state, {plant, addresses, gateways_started_here(settings, plant.directory), true});
     // A scenario's events and record go by the rows of the files.
     if (!settings.scenario_file) {
         for (const std::string& held : hold_back(state, running, plant, addresses)) host::log_line(held);

@@ -6,6 +6,7 @@
 
 #include "punctual/gateway/directory_keeper.hpp"
 #include "punctual/gateway/read_quorum.hpp"
+#include "punctual/host/log_line.hpp"
 #include "punctual/host/setup_file.hpp"
 #include "punctual/live/provisioning/certificates_end.hpp"
 #include "punctual/live/provisioning/disk_owner.hpp"
@@ -48,8 +49,8 @@ Numbering with_lists(const Numbering& known, const GatewayLists& lists) {
     return lists.directory().version > 0 ? catch_up(known, lists.directory(), lists.flows_used()) : known;
 }
 
-bool is_edit(const Directory& loaded, const Numbering& known) {
-    return renumber(loaded, known).directory.version != known.directory.version;
+bool is_edit(const Plant& loaded, const Numbering& known) {
+    return renumber(loaded.directory, known, loaded.same_units).directory.version != known.directory.version;
 }
 
 }  // namespace
@@ -77,7 +78,9 @@ Running consult_gateways(const StateFolder& state, const Provisioning& next) {
     local.insert(next.started_here.begin(), next.started_here.end());
     if (next.started_here.size() < next.addresses.gateways.size()) {
         net::Loop loop;
-        lists = Administrator(loop, state, next.addresses).read(known.directory);
+        Administrator administrator(loop, state, next.addresses);
+        lists = administrator.read(known.directory);
+        if (const std::string doubt = administrator.doubt(); !doubt.empty()) host::log_line(doubt);
     }
     if (!lists.is_complete(lists.members(known.directory))) recall_renewals(state);
     Running running =

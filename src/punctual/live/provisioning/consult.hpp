@@ -17,7 +17,7 @@ Numbering learn(const StateFolder& state, const GatewayLists& lists);
 
 /// What `provision` or `run` is about to do.
 struct Provisioning {
-    const Directory& loaded;  ///< As `load_plant` numbered it.
+    const Plant& loaded;  ///< As `load_plant` numbered it.
     const client::Addresses& addresses;
     /// The gateways that `run` starts from the state folder, whose disks are therefore the ones in it.
     std::set<std::string> started_here;

@@ -197,7 +197,7 @@ void provision(const StateFolder& state, Plant& plant, const client::Addresses& 
     // Once the lists name channels, those count for more than any setup's.
     if (const ChannelList& band = known.directory.band; band.changes > 0)
         plant.directory.band = with_channels(band, {}, plant.radio.hardware.channels);
-    Numbering numbering = renumber(plant.directory, known);
+    Numbering numbering = renumber(plant.directory, known, plant.same_units);
     check_never_ran(state, numbering.directory, never_ran);
     list_endpoints(numbering.directory, known.directory, addresses);
     for (const Path& folder : {state.gateways(), state.devices(), state.clients()}) net::make_private_folder(folder);
