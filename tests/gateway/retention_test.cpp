@@ -145,6 +145,48 @@ TEST(Retention, ANewDiskIsWholeIfOnePeerStillHasWhatAnotherDropped) {
     EXPECT_EQ(warning(cluster, 1), "");
 }
 
+/// GW-0 keeps next to nothing. GW-1 is at its size limit, and is put back to a copy of its disk, so it takes GW-0's
+/// horizon for its own.
+struct RestoredBesideASmallPeer : ::testing::Test {
+    RestoredBesideASmallPeer() {
+        cluster.run_with_readings(90s, 3ms);
+        cluster[0].crowded = true;
+        cluster.stop(1);
+        copy = cluster[1].disk;
+        cluster.start(1);
+        cluster.run_for(1s);
+        first_after_copy = cluster.heard.size();
+    }
+
+    void expect_two_copies_after_the_restore() {
+        cluster.power_off(1);
+        cluster[1].disk = copy;
+        cluster.start(1);
+        cluster.run_for(10s);
+        ASSERT_FALSE(cluster.on_disk(1).contains(0));
+        ASSERT_FALSE(cluster.on_disk(0).contains(first_after_copy));
+        ASSERT_EQ(lacks(cluster, 2, first_after_copy), 0);
+        EXPECT_EQ(lacks(cluster, 1, first_after_copy), 0);
+    }
+
+    Cluster cluster{3, {.retention = {.bytes = 2 << 20}}};
+    DiskImage copy;
+    Serial first_after_copy = 0;
+};
+
+TEST_F(RestoredBesideASmallPeer, TakesTheRowsThatAreNewerThanItsOldest) {
+    cluster.run_with_readings(20s, 3ms);
+    expect_two_copies_after_the_restore();
+}
+
+TEST_F(RestoredBesideASmallPeer, TakesThemThoughTheClocksWereAhead) {
+    for (std::size_t gateway = 0; gateway < 3; ++gateway) cluster[gateway].clock_step = 1h;
+    cluster.run_with_readings(20s, 3ms);
+    for (std::size_t gateway = 0; gateway < 3; ++gateway) cluster[gateway].clock_step = 0s;
+    cluster.run_for(5s);
+    expect_two_copies_after_the_restore();
+}
+
 TEST(Retention, ATrimOfTheLastSegmentsIsNotTakenForDamage) {
     Cluster cluster(3);
     cluster.run_with_readings(30s, 3ms);

@@ -8,7 +8,8 @@ namespace punctual {
 namespace {
 
 constexpr const char* expiry_note = "expiry";
-// A store of version 1 has these in its place.
+constexpr const char* latest_note = "latest-trimmed";
+// A store of version 1 has these in place of the note "expiry".
 constexpr const char* horizon_note = "horizon";
 constexpr const char* ahead_note = "horizon-ahead";
 constexpr const char* age_note = "age";
@@ -31,7 +32,7 @@ void raise(std::optional<UtcTime>& time, std::optional<UtcTime> least) { time = 
 }  // namespace
 
 Expiry::Expiry(const Retention& retention, const Notes& found, Notes& changes)
-    : retention_(retention), changes_(changes) {
+    : retention_(retention), changes_(changes), latest_trimmed_(find_note<UtcTime>(found, latest_note)) {
     if (auto kept = find_note<Kept>(found, expiry_note); kept && kept->trimmed.batches.well_formed()) {
         kept_ = std::move(*kept);
         return;
@@ -102,8 +103,12 @@ UtcTime Expiry::birth_of(UtcTime date, const wire::Page& page) const {
 
 bool Expiry::would_go_first(UtcTime date, UtcTime birth, const SegmentIndex& index) const {
     const Segment* oldest = index.first_born();
-    return is_past(kept_.trimmed, date) &&
-           (oldest == nullptr || is_ahead(date) || birth < oldest->birth() + clock_slack);
+    // The horizon alone does not decide, since it may be inherited from a peer that keeps far less.
+    if (!is_past(kept_.trimmed, date)) return false;
+    if (oldest == nullptr) return true;
+    if (is_ahead(date)) return date <= latest_trimmed_;
+    // Disks differ a little on a batch's birth, and one that this disk has trimmed must not come back for that.
+    return birth < oldest->birth() + (date <= oldest->date() ? clock_slack : 0us);
 }
 
 const Segment* Expiry::due(const SegmentIndex& index, std::uint64_t bytes, bool short_of_room) const {
@@ -122,6 +127,7 @@ void Expiry::on_trimmed(const Segment& segment, const SegmentIndex& left) {
     kept_.untrimmed_from = std::max(kept_.untrimmed_from, segment.to);
     if (!segment.times) return save();
     UtcTime date = segment.date();
+    if (date > latest_trimmed_) changes_[latest_note] = to_note(latest_trimmed_.emplace(date));
     if (is_ahead(date)) {
         raise(kept_.trimmed.ahead, date);
         date = left.first_dated() != nullptr ? std::min(left.first_dated()->date(), utc_) : utc_;

@@ -22,7 +22,7 @@ inline constexpr bool absent_from_old_files<AgeClockGain> = true;
 /// So rows age by a clock of their own, and go in the order of their births by that clock.
 class Expiry {
 public:
-    /// It reads its notes from `found`, and puts their changes into `changes`, which must outlive it.
+    /// Reads its notes from `found`, and puts their changes into `changes`, which must outlive this object.
     Expiry(const Retention& retention, const Notes& found, Notes& changes);
 
     /// Nothing ages while the clock's `error` is unknown. `newest` is the time of the log's newest row.
@@ -31,8 +31,8 @@ public:
     /// Call it now and then, when something is written anyway.
     void save();
 
-    /// It follows the time of day, but at between one and two times the pace of the monotonic clock. A blank store has
-    /// none until it has heard a peer's clock.
+    /// The age clock follows the time of day, but at between one and two times the pace of the monotonic clock. A blank
+    /// store has none until it has heard a peer's clock.
     [[nodiscard]] std::optional<UtcTime> age_clock() const { return kept_.age_clock; }
     /// When a batch of that date, which came in that page, was born by this disk's age clock.
     [[nodiscard]] UtcTime birth_of(UtcTime date, const wire::Page& page) const;
@@ -43,9 +43,9 @@ public:
     [[nodiscard]] bool would_go_first(UtcTime date, UtcTime birth, const SegmentIndex& index) const;
     /// The segment to trim from a log of that many bytes, if any.
     [[nodiscard]] const Segment* due(const SegmentIndex& index, std::uint64_t bytes, bool short_of_room) const;
-    /// `left` is the log without it.
+    /// `left` is the log without that segment.
     void on_trimmed(const Segment& segment, const SegmentIndex& left);
-    /// These are not on the disk, and count as trimmed.
+    /// The batches are not on the disk, and count as trimmed.
     void forgo(const Holdings& batches, UtcTime date);
     /// This disk may have lost, in `doubt`, the other copies of what a peer has trimmed.
     void inherit(const wire::Trimmed& theirs, const wire::TimeSpan& doubt);
@@ -85,6 +85,7 @@ private:
     Retention retention_;
     Notes& changes_;
     Kept kept_;
+    std::optional<UtcTime> latest_trimmed_;  ///< The latest date of a segment that this disk itself has trimmed.
     std::optional<Instant> ticked_at_;
     UtcTime utc_;
     std::optional<UtcTime> aged_before_;
