@@ -39,6 +39,33 @@ TEST_F(Tls, TellsTheListenerWhoCalls) {
     EXPECT_EQ(call(issue(authority, gateway), issue(authority, reader)).seen_by_listener, reader);
 }
 
+TEST_F(Tls, LetsACommanderInAheadOfTheReadersThatCalledBeforeIt) {
+    constexpr std::size_t readers = 60;
+    std::vector<Rights> admitted;
+    const auto listening = listen_tls(loop, issue(authority, gateway), port.endpoint(),
+                                      [&](auto accepted) { admitted.push_back(accepted->peer().value().rights); });
+    Loop clients;
+    const Connector as_reader =
+        tls_connector(clients, issue(authority, reader), port.endpoint(), gateway, Handshake::in_turn);
+    const Connector as_commander =
+        tls_connector(clients, issue(authority, {"dcs", Rights::commander}), port.endpoint(), gateway);
+    std::vector<std::unique_ptr<Link>> links;
+    const auto keep = [&](std::unique_ptr<Link> made, const std::string& /*failure*/) {
+        links.push_back(std::move(made));
+    };
+    std::vector<std::unique_ptr<Pending>> attempts;
+    while (attempts.size() < readers) attempts.push_back(as_reader(keep));
+    attempts.push_back(as_commander(keep));
+
+    // As at a restart, all have called before the listener's loop runs.
+    clients.run_until([] { return false; }, 200ms);
+    for (const MachineTime limit = machine_now() + 30s; admitted.size() < attempts.size(); clients.poll()) {
+        ASSERT_LT(machine_now(), limit);
+        loop.poll();
+    }
+    EXPECT_LT(std::ranges::find(admitted, Rights::commander) - admitted.begin(), readers / 2);
+}
+
 TEST_F(Tls, TurnsAwayAnotherPlantsClient) {
     // It trusts this plant, so the refusal is the listener's.
     const auto last_certificate = [](const Credential& credential) {

@@ -102,9 +102,10 @@ void require_change_right(const net::Identity& identity) {
                     shown(identity.name)));
 }
 
-net::Connector gateway_connector(net::Loop& loop, const Access& access, const std::string& gateway) {
+net::Connector gateway_connector(net::Loop& loop, const Access& access, const std::string& gateway,
+                                 net::Handshake handshake) {
     return net::tls_connector(loop, access.credential, access.addresses.gateways.at(gateway),
-                              {gateway, net::Rights::gateway});
+                              {gateway, net::Rights::gateway}, handshake);
 }
 
 net::Connector air_connector(net::Loop& loop, const Access& access) {

@@ -8,6 +8,7 @@
 #include "punctual/net/endpoint.hpp"
 #include "punctual/net/link.hpp"
 #include "punctual/net/loop.hpp"
+#include "punctual/net/tls.hpp"
 
 namespace punctual::client {
 
@@ -41,7 +42,8 @@ void require_command_right(const Access& access);
 /// Throws BadInput unless the client may change the plant.
 void require_change_right(const net::Identity& identity);
 
-net::Connector gateway_connector(net::Loop& loop, const Access& access, const std::string& gateway);
+net::Connector gateway_connector(net::Loop& loop, const Access& access, const std::string& gateway,
+                                 net::Handshake handshake = net::Handshake::at_once);
 /// Throws BadInput if the addresses have none for the air.
 net::Connector air_connector(net::Loop& loop, const Access& access);
 

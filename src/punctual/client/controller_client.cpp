@@ -59,7 +59,7 @@ struct ControllerClient::Parts final : ControlListener {
           waker(loop, *options.clock,
                 {[this] { return next_wakeup(); }, [this](Instant now) { controller.on_wakeup(now); }}),
           wire(waker),
-          dialer(loop, access, wire),
+          dialer(loop, access, wire, {}, observer ? net::Handshake::in_turn : net::Handshake::at_once),
           controller(options.clock->now(), config_for(access, options), options.directory, wire,
                      host::or_ignored(options.drops)),
           handshakes(loop, 250ms, [this] { controller.set_handshake_refusal(handshake_refusal(wire)); }),

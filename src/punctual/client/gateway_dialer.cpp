@@ -79,8 +79,8 @@ void GatewayDialer::dial(const std::string& gateway, const net::Endpoint& endpoi
     const auto [place, is_new] = targets_.try_emplace(gateway, std::make_shared<Target>());
     auto& ways = place->second->ways;
     if (std::ranges::none_of(ways, [&](const auto& way) { return way.first == endpoint; }))
-        ways.emplace_back(endpoint,
-                          gateway_connector(loop_, {{.gateways = {{gateway, endpoint}}}, access_.credential}, gateway));
+        ways.emplace_back(endpoint, gateway_connector(loop_, {{.gateways = {{gateway, endpoint}}}, access_.credential},
+                                                      gateway, handshake_));
     if (!is_new) return;
     net::Connector in_turn = [target = place->second](net::OnConnect answer) {
         // An attempt that is never answered costs nothing, and the name may come back.

@@ -15,8 +15,9 @@ namespace punctual::client {
 class GatewayDialer {
 public:
     /// A gateway passes its `own_name`, so that it and each peer keep only one link between them.
-    GatewayDialer(net::Loop& loop, Access access, host::LinkWire& wire, std::string own_name = {})
-        : loop_(loop), access_(std::move(access)), wire_(wire), own_name_(std::move(own_name)) {}
+    GatewayDialer(net::Loop& loop, Access access, host::LinkWire& wire, std::string own_name = {},
+                  net::Handshake handshake = net::Handshake::at_once)
+        : loop_(loop), access_(std::move(access)), wire_(wire), own_name_(std::move(own_name)), handshake_(handshake) {}
     ~GatewayDialer() { added_write_.is_done(BackgroundWrite::exit_patience); }
 
     /// A gateway usually waits for peers with earlier names to call it. It dials those in `at_once` without waiting.
@@ -43,6 +44,7 @@ private:
     Access access_;
     host::LinkWire& wire_;
     std::string own_name_;
+    net::Handshake handshake_;
     Membership followed_;
     BackgroundWrite added_write_;
     std::map<std::string, std::shared_ptr<Target>> targets_;

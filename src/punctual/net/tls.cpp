@@ -30,6 +30,26 @@ constexpr Duration address_limit = 500ms;
 /// A list of one ALPN name. A drill offers it when it calls, and takes it when it is called.
 constexpr std::array<unsigned char, 6> drill_protocol{5, 'd', 'r', 'i', 'l', 'l'};
 
+/// A caller sends this as the server's name, to say that its handshake may wait. No other caller sends a name.
+constexpr const char* in_turn_name = "in-turn";
+/// The time that a listener leaves to its loop between two such handshakes.
+constexpr Duration rest_between_turns = 1ms;
+
+/// Names the datum of a session that is set once its handshake has had its turn.
+int turn_index() {
+    static const int index = SSL_get_ex_new_index(0, nullptr, nullptr, nullptr, nullptr);
+    return index;
+}
+
+/// Suspends a handshake that may wait, before any of its cryptography.
+int await_turn(SSL* session, int* /*alert*/, void* /*context*/) {
+    const unsigned char* name = nullptr;
+    std::size_t size = 0;
+    const bool may_wait = SSL_client_hello_get0_ext(session, TLSEXT_TYPE_server_name, &name, &size) == 1;
+    return may_wait && SSL_get_ex_data(session, turn_index()) == nullptr ? SSL_CLIENT_HELLO_RETRY
+                                                                         : SSL_CLIENT_HELLO_SUCCESS;
+}
+
 int take_drill_protocol(SSL* /*link*/, const unsigned char** taken, unsigned char* taken_size,
                         const unsigned char* offered, unsigned offered_size, void* /*context*/) {
     if (!std::ranges::equal(std::span(offered, offered_size), drill_protocol)) return SSL_TLSEXT_ERR_NOACK;
@@ -78,6 +98,7 @@ private:
             loaded &= SSL_CTX_set_alpn_protos(native, drill_protocol.data(), drill_protocol.size()) == 0;
             SSL_CTX_set_alpn_select_cb(native, take_drill_protocol, nullptr);
         }
+        SSL_CTX_set_client_hello_cb(native, await_turn, nullptr);
         require_openssl(loaded, "loading a credential");
         context_.set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
         credential_ = credential;
@@ -107,33 +128,63 @@ public:
     Listener(Loop& loop, const Credential& credential, const tcp::endpoint& endpoint, OnTlsAccept on_accept)
         : maker_(loop, credential),
           on_accept_(std::move(on_accept)),
+          next_turn_(loop, [this] { give_turn(); }),
           acceptor_(loop, endpoint, [this](tcp::socket socket) { greet(std::move(socket)); }) {}
 
     ~Listener() override {
-        for (const auto& stream : *handshakes_) close(*stream);
+        for (const auto& caller : callers_) close(*caller->stream);
     }
 
 private:
+    struct Caller {
+        std::shared_ptr<Stream> stream;
+        Credential shown;
+        bool waits = false;  ///< For its turn.
+    };
+
     void greet(tcp::socket socket) {
-        if (handshakes_->size() == max_handshakes) {
-            close(*handshakes_->front());
-            handshakes_->pop_front();
+        if (callers_.size() == max_handshakes) {
+            close(*callers_.front()->stream);
+            callers_.pop_front();
         }
         tune(socket);
-        const auto stream = handshakes_->emplace_back(maker_.make());
-        stream->next_layer() = std::move(socket);
-        stream->async_handshake(Stream::server, [this, stream, shown = maker_.credential(),
-                                                 alive = std::weak_ptr(handshakes_)](std::error_code error) {
-            if (alive.expired() || handshakes_->remove(stream) == 0 || error) return;
-            std::unique_ptr<Link> link = tls_link(stream, shown);
-            if (!leaves_drill(*stream, shown, link->peer().value())) on_accept_(std::move(link));
-        });
+        const auto caller = std::make_shared<Caller>(Caller{maker_.make(), maker_.credential()});
+        caller->stream->next_layer() = std::move(socket);
+        shake_hands(callers_.emplace_back(caller));
     }
 
-    using Streams = std::list<std::shared_ptr<Stream>>;
+    void shake_hands(const std::shared_ptr<Caller>& caller) {
+        caller->stream->async_handshake(
+            Stream::server, [this, stream = caller->stream, weak = std::weak_ptr(caller)](std::error_code error) {
+                const std::shared_ptr<Caller> alive = weak.lock();
+                if (!alive) return;
+                if (error && SSL_want_client_hello_cb(stream->native_handle())) {
+                    alive->waits = true;
+                    if (!std::exchange(is_resting_, true)) next_turn_.set_after(0us);
+                    return;
+                }
+                callers_.remove(alive);
+                if (error) return;
+                std::unique_ptr<Link> link = tls_link(stream, alive->shown);
+                if (!leaves_drill(*stream, alive->shown, link->peer().value())) on_accept_(std::move(link));
+            });
+    }
+
+    void give_turn() {
+        const auto next = std::ranges::find(callers_, true, &Caller::waits);
+        is_resting_ = next != callers_.end();
+        if (!is_resting_) return;
+        (*next)->waits = false;
+        require_openssl(SSL_set_ex_data((*next)->stream->native_handle(), turn_index(), this) == 1, "giving a turn");
+        shake_hands(*next);
+        next_turn_.set_after(rest_between_turns);
+    }
+
     StreamMaker maker_;
     OnTlsAccept on_accept_;
-    std::shared_ptr<Streams> handshakes_ = std::make_shared<Streams>();
+    std::list<std::shared_ptr<Caller>> callers_;  ///< Those whose handshakes have yet to end, oldest first.
+    bool is_resting_ = false;                     ///< `next_turn_` is set.
+    Timer next_turn_;
     Acceptor<tcp> acceptor_;
 };
 
@@ -141,13 +192,16 @@ private:
 class Call : public std::enable_shared_from_this<Call> {
 public:
     Call(Loop& loop, StreamMaker& maker, std::shared_ptr<HostAddresses> addresses, Identity expected,
-         OnConnect on_connect)
+         Handshake handshake, OnConnect on_connect)
         : pause_(loop.context()),
           addresses_(std::move(addresses)),
           stream_(maker.make()),
           shown_(maker.credential()),
           expected_(std::move(expected)),
-          on_connect_(std::move(on_connect)) {}
+          on_connect_(std::move(on_connect)) {
+        if (handshake == Handshake::in_turn)
+            require_openssl(SSL_set_tlsext_host_name(stream_->native_handle(), in_turn_name) == 1, "naming a call");
+    }
 
     void begin() {
         addresses_->refresh();
@@ -277,16 +331,17 @@ std::unique_ptr<Pending> listen_tls(Loop& loop, const Credential& credential, co
     }
 }
 
-Connector tls_connector(Loop& loop, const Credential& credential, const Endpoint& endpoint, const Identity& expected) {
-    return tls_connector(loop, credential, std::make_shared<HostAddresses>(endpoint), expected);
+Connector tls_connector(Loop& loop, const Credential& credential, const Endpoint& endpoint, const Identity& expected,
+                        Handshake handshake) {
+    return tls_connector(loop, credential, std::make_shared<HostAddresses>(endpoint), expected, handshake);
 }
 
 Connector tls_connector(Loop& loop, const Credential& credential, std::shared_ptr<HostAddresses> addresses,
-                        const Identity& expected) {
-    return [&loop, maker = std::make_shared<StreamMaker>(loop, credential), addresses = std::move(addresses),
-            expected](OnConnect on_connect) {
+                        const Identity& expected, Handshake handshake) {
+    return [&loop, maker = std::make_shared<StreamMaker>(loop, credential), addresses = std::move(addresses), expected,
+            handshake](OnConnect on_connect) {
         return std::make_unique<Attempt>(
-            std::make_shared<Call>(loop, *maker, addresses, expected, std::move(on_connect)));
+            std::make_shared<Call>(loop, *maker, addresses, expected, handshake, std::move(on_connect)));
     };
 }
 

@@ -15,14 +15,22 @@ class HostAddresses;
 
 using OnTlsAccept = std::function<void(std::unique_ptr<Link> link)>;
 
+/// When a listener does its part of a handshake, which takes its loop about a millisecond. After a restart all clients
+/// call at once, and those that only read must not keep the controllers and the other gateways waiting.
+enum class Handshake : std::uint8_t {
+    at_once,
+    in_turn,  ///< One at a time, with a rest after each.
+};
+
 /// `on_accept` decides what the peer's rights allow, and refuses it by dropping the link.
 /// Throws std::runtime_error if it can't listen there.
 std::unique_ptr<Pending> listen_tls(Loop& loop, const Credential& credential, const Endpoint& endpoint,
                                     OnTlsAccept on_accept);
 
 /// Connects only to a peer that proves to have the name and rights of `expected`. Another that answers accepts no link.
-Connector tls_connector(Loop& loop, const Credential& credential, const Endpoint& endpoint, const Identity& expected);
+Connector tls_connector(Loop& loop, const Credential& credential, const Endpoint& endpoint, const Identity& expected,
+                        Handshake handshake = Handshake::at_once);
 Connector tls_connector(Loop& loop, const Credential& credential, std::shared_ptr<HostAddresses> addresses,
-                        const Identity& expected);
+                        const Identity& expected, Handshake handshake = Handshake::at_once);
 
 }  // namespace punctual::net
