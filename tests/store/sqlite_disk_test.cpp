@@ -3,12 +3,14 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <fstream>
 #include <future>
+#include <semaphore>
 
 #include "punctual/gateway/stored_format.hpp"
 #include "punctual/store/flow_index.hpp"
@@ -232,6 +234,27 @@ TEST_F(SqliteDisk, ClosingBesideAReaderLosesNothing) {
         writer.reset();
     }
     EXPECT_THAT(serials_in(folder), ElementsAre(1, 2));
+}
+
+TEST_F(SqliteDisk, TheThreadedStoreDoesNotWaitForTheDiskOfItsWitnessFile) {
+    // Opening a pipe hangs until it has a reader.
+    const ScratchFolder other_disk;
+    const std::filesystem::path witness_file = other_disk.path() / "store.mark";
+    ASSERT_EQ(mkfifo(witness_file.c_str(), S_IRWXU), 0);
+    std::counting_semaphore<> answers(0);
+    SqliteStore store(
+        folder, [&](const SqliteStore::Answer& /*answer*/) { answers.release(); }, {}, witness_file);
+    for (std::uint8_t count = 1; count <= 3; ++count) {
+        store.write({.entry = entry_with({}, count), .witness = {count}});
+        EXPECT_TRUE(answers.try_acquire_for(5s));
+    }
+
+    const net::Descriptor reader(open(witness_file.c_str(), O_RDONLY | O_NONBLOCK));
+    store.close().get();
+    std::array<std::uint8_t, 3> written{};
+    const ssize_t size = read(reader.number(), written.data(), written.size());
+    ASSERT_GT(size, 0);
+    EXPECT_EQ(written.at(size - 1), 3);
 }
 
 TEST_F(SqliteDisk, TheThreadedStoreAnswersEachCall) {

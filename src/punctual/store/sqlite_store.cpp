@@ -25,11 +25,18 @@ struct SqliteStore::Parts {
           set_aside(writer.set_aside()),
           emptied_to(writer.emptied_to()) {}
 
+    /// A pool's own destructor would drop the last witness.
+    ~Parts() {
+        writing.stop();
+        writing.join();
+        witnessing.join();
+    }
+
     std::optional<std::string> write(StoreWrite& write) {
         write.notes.insert(owed.begin(), owed.end());
         std::optional<std::string> error = writer.write(write);
         if (!error) owed.clear();
-        if (!error && !write.witness.empty()) keep_witness(write.witness);
+        if (!error && !write.witness.empty()) keep_witness(std::move(write.witness));
         if (writer.spoilt()) {
             const std::scoped_lock lock(reader_mutex);
             try {
@@ -48,8 +55,18 @@ struct SqliteStore::Parts {
         return error;
     }
 
-    /// In place, which works on a full disk. If it fails, the peers are witnesses all the same.
-    void keep_witness(ByteView witness) const {
+    /// The witness's file may be on another disk than the store, and no sync must wait for that one.
+    void keep_witness(std::vector<std::uint8_t> witness) {
+        const std::scoped_lock lock(news_mutex);
+        if (std::exchange(next_witness, std::move(witness)).empty())
+            asio::post(witnessing, [this] { write_witness(); });
+    }
+
+    /// Writes in place, which works on a full disk. If that fails, the peers are witnesses all the same.
+    void write_witness() {
+        std::unique_lock lock(news_mutex);
+        const std::vector<std::uint8_t> witness = std::exchange(next_witness, {});
+        lock.unlock();
         const net::Descriptor file(open(witness_file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
         if (::write(file.number(), witness.data(), witness.size()) > 0)
             std::ignore = ftruncate(file.number(), std::ssize(witness));
@@ -74,12 +91,14 @@ struct SqliteStore::Parts {
     std::optional<DiskReader> reader;
     std::mutex news_mutex;
     std::optional<std::filesystem::path> set_aside;
+    std::vector<std::uint8_t> next_witness;
     std::atomic<bool> write_failed = false;
     std::atomic<bool> short_of_room = false;
     std::atomic<bool> room_to_spare = true;
     std::atomic<LogPosition> emptied_to;
     std::atomic<Duration> sync_delay{};
     // Last, so that they are joined before anything that they use goes.
+    asio::thread_pool witnessing{1};
     asio::thread_pool writing{1};
     asio::thread_pool reading{1};
 };

@@ -21,8 +21,8 @@ public:
     /// Sees the store before all else, and may throw. Returns notes that are to go with the first write that succeeds.
     using Opening = std::function<Notes(DiskWriter&)>;
 
-    /// `post` is called on the store's own threads, until the destructor returns. The witness of each write goes to
-    /// `witness_file`, if one is given.
+    /// `post` is called on the store's own threads, until the destructor returns. The latest write's witness goes to
+    /// `witness_file`, if one is given, on a third thread.
     SqliteStore(const std::filesystem::path& folder, std::function<void(Answer)> post, const Opening& opening = {},
                 const std::filesystem::path& witness_file = {});
     ~SqliteStore() override;
