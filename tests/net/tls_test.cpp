@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <future>
+#include <thread>
+
 namespace punctual::net {
 namespace {
 
@@ -59,11 +62,19 @@ TEST_F(Tls, LetsACommanderInAheadOfTheReadersThatCalledBeforeIt) {
 
     // As at a restart, all have called before the listener's loop runs.
     clients.run_until([] { return false; }, 200ms);
-    for (const MachineTime limit = machine_now() + 30s; admitted.size() < attempts.size(); clients.poll()) {
-        ASSERT_LT(machine_now(), limit);
-        loop.poll();
-    }
+    const Ticker serve_clients(loop, 1ms, [&] { clients.poll(); });
+    ASSERT_TRUE(loop.run_until([&] { return admitted.size() == attempts.size(); }, 30s));
     EXPECT_LT(std::ranges::find(admitted, Rights::commander) - admitted.begin(), readers / 2);
+}
+
+TEST(Offloading, LeavesTheLoopFreeAndAnswersOnItsThread) {
+    Loop loop;
+    std::promise<void> has_run;
+    std::optional<std::thread::id> answered_on;
+    loop.offload([&] { has_run.get_future().wait(); }, [&] { answered_on = std::this_thread::get_id(); });
+    loop.post([&] { has_run.set_value(); });
+    ASSERT_TRUE(loop.run_until([&] { return answered_on.has_value(); }, 30s));
+    EXPECT_EQ(answered_on, std::this_thread::get_id());
 }
 
 TEST_F(Tls, TurnsAwayAnotherPlantsClient) {

@@ -7,11 +7,16 @@
 #include <asio/post.hpp>
 #include <asio/signal_set.hpp>
 #include <asio/steady_timer.hpp>
+#include <asio/thread_pool.hpp>
 #include <csignal>
 #include <list>
+#include <optional>
 
 namespace punctual::net {
 namespace {
+
+/// Enough for a restarted gateway's handshakes with two peers and a controller, beside one with a reader.
+constexpr std::size_t worker_threads = 4;
 
 void await_signal(asio::signal_set& signals, std::function<void()> handler) {
     signals.async_wait([&signals, handler = std::move(handler)](std::error_code error, int /*signal*/) {
@@ -38,6 +43,7 @@ struct Loop::Parts {
     asio::executor_work_guard<asio::io_context::executor_type> keep_running = asio::make_work_guard(context);
     std::list<asio::signal_set> signals;
     std::list<Duty> duties;
+    std::optional<asio::thread_pool> workers;  ///< From their first use. They are joined before the context goes.
 };
 
 Loop::Loop() : parts_(std::make_unique<Parts>()) {}
@@ -95,6 +101,19 @@ void Loop::poll() { parts_->context.poll(); }
 void Loop::stop() { parts_->context.stop(); }
 bool Loop::stopped() const { return parts_->context.stopped(); }
 void Loop::post(std::function<void()> work) { asio::post(parts_->context, std::move(work)); }
+
+void Loop::offload(std::function<void()> work, std::function<void()> then) {
+    if (!parts_->workers) parts_->workers.emplace(worker_threads);
+    asio::post(*parts_->workers,
+               [&context = parts_->context, work = std::move(work), then = std::move(then)]() mutable {
+                   sigset_t signals;
+                   sigfillset(&signals);
+                   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+                   std::exchange(work, nullptr)();
+                   asio::post(context, std::move(then));
+               });
+}
+
 asio::io_context& Loop::context() { return parts_->context; }
 
 void Loop::on_signals(std::initializer_list<int> signals, std::function<void()> handler) {
@@ -110,6 +129,8 @@ void Loop::stop_on_signals() {
 }
 
 pid_t Loop::fork() {
+    if (parts_->workers) parts_->workers->join();
+    parts_->workers.reset();
     parts_->context.notify_fork(asio::execution_context::fork_prepare);
     const pid_t child = ::fork();
     if (child == 0) parts_->context.notify_fork(asio::execution_context::fork_child);

@@ -33,12 +33,15 @@ public:
     void stop();
     [[nodiscard]] bool stopped() const;
     void post(std::function<void()> work);
+    /// Does a few milliseconds of `work` on one of the loop's worker threads, and then calls `then` on the loop. A
+    /// signal that the work raises, as SIGPIPE, only makes its call fail.
+    void offload(std::function<void()> work, std::function<void()> then);
     /// Calls `handler` each time that one of these signals arrives. A SIGHUP that is ignored, as by nohup, stays so.
     void on_signals(std::initializer_list<int> signals, std::function<void()> handler);
     /// Makes SIGINT, SIGTERM and SIGHUP stop the loop.
     void stop_on_signals();
     /// As fork(2). The child has the loop with its timers and links, and the parent must use it no more.
-    /// No other thread of the caller's may be running.
+    /// No other thread of the caller's may be running. Offloaded work is finished first.
     pid_t fork();
 
     asio::io_context& context();

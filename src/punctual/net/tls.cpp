@@ -22,6 +22,7 @@ namespace {
 
 using asio::ip::tcp;
 using Stream = TlsStream;
+using Session = std::unique_ptr<SSL, Release<SSL_free>>;
 
 /// Beyond this, the oldest unfinished handshake makes room, so strangers can't use up the descriptors.
 constexpr std::size_t max_handshakes = 256;
@@ -32,10 +33,8 @@ constexpr std::array<unsigned char, 6> drill_protocol{5, 'd', 'r', 'i', 'l', 'l'
 
 /// A caller sends this as the server's name, to say that its handshake may wait. No other caller sends a name.
 constexpr const char* in_turn_name = "in-turn";
-/// The time that a listener leaves to its loop between two such handshakes.
-constexpr Duration rest_between_turns = 1ms;
 
-/// Names the datum of a session that is set once its handshake has had its turn.
+/// Names the datum of a session that is set once the listener knows that its handshake may wait.
 int turn_index() {
     static const int index = SSL_get_ex_new_index(0, nullptr, nullptr, nullptr, nullptr);
     return index;
@@ -66,21 +65,22 @@ bool leaves_drill(Stream& stream, const Credential& own, const Identity& peer) {
     return own.is_drill && peer.rights == Rights::gateway && size == 0;
 }
 
-/// Makes the streams of one listener or connector, each with the credential as it then is.
-class StreamMaker {
+/// Makes the sessions of one listener or connector, each with the credential as it then is.
+class SessionMaker {
 public:
-    StreamMaker(Loop& loop, const Credential& credential) : loop_(loop) { load(credential.current()); }
+    explicit SessionMaker(const Credential& credential) { load(credential.current()); }
 
-    std::shared_ptr<Stream> make() {
+    Session make() {
         if (const Credential current = credential_.current(); current.pem != credential_.pem) load(current);
-        auto stream = std::make_shared<Stream>(loop_.context(), context_);
+        Session session(SSL_new(context_.native_handle()));
+        require_openssl(session != nullptr, "making a session");
         // If this end's own certificate has expired too, its date is wrong or nobody has renewed any. Neither may stop
         // a plant. And the authority must reach the gateways in order to renew theirs.
         if (own_.expires <= utc_now() || own_.holder.rights == Rights::authority)
-            X509_VERIFY_PARAM_set_flags(SSL_get0_param(stream->native_handle()), X509_V_FLAG_NO_CHECK_TIME);
-        return stream;
+            X509_VERIFY_PARAM_set_flags(SSL_get0_param(session.get()), X509_V_FLAG_NO_CHECK_TIME);
+        return session;
     }
-    /// Of the last stream.
+    /// Of the last session.
     [[nodiscard]] const Credential& credential() const { return credential_; }
 
 private:
@@ -105,7 +105,6 @@ private:
         own_ = facts_of(parsed.chain.front().get());
     }
 
-    Loop& loop_;
     asio::ssl::context context_{
         asio::ssl::context::tlsv13};  ///< OpenSSL keeps a former one for the streams that use it.
     Credential credential_;
@@ -123,79 +122,106 @@ void close(Stream& stream) {
     stream.lowest_layer().close(ignored);
 }
 
+/// A gateway's loop has radios to serve, so it only waits for callers' sockets. Worker threads do the handshakes'
+/// steps.
 class Listener final : public Pending {
 public:
     Listener(Loop& loop, const Credential& credential, const tcp::endpoint& endpoint, OnTlsAccept on_accept)
-        : maker_(loop, credential),
+        : loop_(loop),
+          maker_(credential),
           on_accept_(std::move(on_accept)),
-          next_turn_(loop, [this] { give_turn(); }),
           acceptor_(loop, endpoint, [this](tcp::socket socket) { greet(std::move(socket)); }) {}
 
-    ~Listener() override {
-        for (const auto& caller : callers_) close(*caller->stream);
-    }
-
 private:
+    /// While a step is under way, only its worker touches the socket, the session and the outcome.
     struct Caller {
-        std::shared_ptr<Stream> stream;
+        tcp::socket socket;
+        Session session;
         Credential shown;
-        bool waits = false;  ///< For its turn.
+        int outcome = SSL_ERROR_WANT_READ;  ///< Of the last step.
+        bool is_in_turn = false;
+        bool awaits_turn = false;
     };
+    using CallerPtr = std::shared_ptr<Caller>;
 
     void greet(tcp::socket socket) {
-        if (callers_.size() == max_handshakes) {
-            close(*callers_.front()->stream);
-            callers_.pop_front();
-        }
+        if (callers_.size() == max_handshakes) callers_.pop_front();
         tune(socket);
-        const auto caller = std::make_shared<Caller>(Caller{maker_.make(), maker_.credential()});
-        caller->stream->next_layer() = std::move(socket);
-        shake_hands(callers_.emplace_back(caller));
+        std::error_code ignored;  // A socket that has closed fails at its first read.
+        socket.non_blocking(true, ignored);
+        const auto caller = std::make_shared<Caller>(Caller{std::move(socket), maker_.make(), maker_.credential()});
+        require_openssl(SSL_set_fd(caller->session.get(), caller->socket.native_handle()) == 1, "taking a call");
+        await_socket(callers_.emplace_back(caller), tcp::socket::wait_read);
     }
 
-    void shake_hands(const std::shared_ptr<Caller>& caller) {
-        caller->stream->async_handshake(
-            Stream::server, [this, stream = caller->stream, weak = std::weak_ptr(caller)](std::error_code error) {
-                const std::shared_ptr<Caller> alive = weak.lock();
-                if (!alive) return;
-                if (error && SSL_want_client_hello_cb(stream->native_handle())) {
-                    alive->waits = true;
-                    if (!std::exchange(is_resting_, true)) next_turn_.set_after(0us);
-                    return;
-                }
-                callers_.remove(alive);
-                if (error) return;
-                std::unique_ptr<Link> link = tls_link(stream, alive->shown);
-                if (!leaves_drill(*stream, alive->shown, link->peer().value())) on_accept_(std::move(link));
-            });
+    void await_socket(const CallerPtr& caller, tcp::socket::wait_type event) {
+        caller->socket.async_wait(event, [this, weak = std::weak_ptr(caller)](std::error_code /*error*/) {
+            if (const CallerPtr ready = weak.lock()) go_on(ready);
+        });
+    }
+
+    void go_on(const CallerPtr& caller) {
+        if (!caller->is_in_turn) return step(caller);
+        caller->awaits_turn = true;
+        give_turn();
     }
 
     void give_turn() {
-        const auto next = std::ranges::find(callers_, true, &Caller::waits);
-        is_resting_ = next != callers_.end();
-        if (!is_resting_) return;
-        (*next)->waits = false;
-        require_openssl(SSL_set_ex_data((*next)->stream->native_handle(), turn_index(), this) == 1, "giving a turn");
-        shake_hands(*next);
-        next_turn_.set_after(rest_between_turns);
+        const auto next = std::ranges::find(callers_, true, &Caller::awaits_turn);
+        if (next == callers_.end() || std::exchange(turn_is_taken_, true)) return;
+        (*next)->awaits_turn = false;
+        step(*next);
     }
 
-    StreamMaker maker_;
+    void step(const CallerPtr& caller) {
+        // A caller that has to make room frees its descriptor at once, though its step may be waiting for a worker.
+        const std::weak_ptr<Caller> weak = caller;
+        loop_.offload(
+            [weak] {
+                const CallerPtr kept = weak.lock();
+                ERR_clear_error();
+                if (kept) kept->outcome = SSL_get_error(kept->session.get(), SSL_accept(kept->session.get()));
+            },
+            [this, weak, had_turn = caller->is_in_turn, alive = std::weak_ptr(alive_)] {
+                if (alive.expired()) return;
+                if (had_turn) turn_is_taken_ = false;
+                give_turn();
+                if (const CallerPtr kept = weak.lock()) after_step(kept);
+            });
+    }
+
+    void after_step(const CallerPtr& caller) {
+        if (caller->outcome == SSL_ERROR_WANT_READ) return await_socket(caller, tcp::socket::wait_read);
+        if (caller->outcome == SSL_ERROR_WANT_WRITE) return await_socket(caller, tcp::socket::wait_write);
+        if (caller->outcome == SSL_ERROR_WANT_CLIENT_HELLO_CB) {
+            caller->is_in_turn = true;
+            require_openssl(SSL_set_ex_data(caller->session.get(), turn_index(), caller.get()) == 1, "taking a call");
+            return go_on(caller);
+        }
+        callers_.remove(caller);
+        if (caller->outcome != SSL_ERROR_NONE) return;
+        const auto stream = std::make_shared<Stream>(std::move(caller->socket), caller->session.release());
+        std::unique_ptr<Link> link = tls_link(stream, caller->shown);
+        if (!leaves_drill(*stream, caller->shown, link->peer().value())) on_accept_(std::move(link));
+    }
+
+    Loop& loop_;
+    SessionMaker maker_;
     OnTlsAccept on_accept_;
-    std::list<std::shared_ptr<Caller>> callers_;  ///< Those whose handshakes have yet to end, oldest first.
-    bool is_resting_ = false;                     ///< `next_turn_` is set.
-    Timer next_turn_;
+    std::list<CallerPtr> callers_;  ///< Those whose handshakes have yet to end, oldest first.
+    bool turn_is_taken_ = false;
+    std::shared_ptr<bool> alive_ = std::make_shared<bool>();
     Acceptor<tcp> acceptor_;
 };
 
 /// The steps of one attempt, which live on until the one in flight has ended.
 class Call : public std::enable_shared_from_this<Call> {
 public:
-    Call(Loop& loop, StreamMaker& maker, std::shared_ptr<HostAddresses> addresses, Identity expected,
+    Call(Loop& loop, SessionMaker& maker, std::shared_ptr<HostAddresses> addresses, Identity expected,
          Handshake handshake, OnConnect on_connect)
         : pause_(loop.context()),
           addresses_(std::move(addresses)),
-          stream_(maker.make()),
+          stream_(std::make_shared<Stream>(loop.context(), maker.make().release())),
           shown_(maker.credential()),
           expected_(std::move(expected)),
           on_connect_(std::move(on_connect)) {
@@ -338,7 +364,7 @@ Connector tls_connector(Loop& loop, const Credential& credential, const Endpoint
 
 Connector tls_connector(Loop& loop, const Credential& credential, std::shared_ptr<HostAddresses> addresses,
                         const Identity& expected, Handshake handshake) {
-    return [&loop, maker = std::make_shared<StreamMaker>(loop, credential), addresses = std::move(addresses), expected,
+    return [&loop, maker = std::make_shared<SessionMaker>(credential), addresses = std::move(addresses), expected,
             handshake](OnConnect on_connect) {
         return std::make_unique<Attempt>(
             std::make_shared<Call>(loop, *maker, addresses, expected, handshake, std::move(on_connect)));

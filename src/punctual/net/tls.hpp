@@ -15,11 +15,11 @@ class HostAddresses;
 
 using OnTlsAccept = std::function<void(std::unique_ptr<Link> link)>;
 
-/// When a listener does its part of a handshake, which takes its loop about a millisecond. After a restart all clients
+/// When a listener does its part of a handshake, which takes a worker thread about 5 ms. After a restart all clients
 /// call at once, and those that only read must not keep the controllers and the other gateways waiting.
 enum class Handshake : std::uint8_t {
     at_once,
-    in_turn,  ///< One at a time, with a rest after each.
+    in_turn,  ///< One at a time, beside the others.
 };
 
 /// `on_accept` decides what the peer's rights allow, and refuses it by dropping the link.
