@@ -6,6 +6,7 @@
 #include "punctual/host/delays.hpp"
 #include "punctual/host/link_wire.hpp"
 #include "punctual/net/tls.hpp"
+#include "punctual/wire/message.hpp"
 #include "support/scratch_folder.hpp"
 
 namespace punctual::host {
@@ -196,13 +197,17 @@ struct End final : WireHost {
         if (throws) throw std::domain_error("up");
     }
     void on_link_message(Instant /*now*/, LinkId /*id*/, ByteView message) override {
-        log.emplace_back(message.begin(), message.end());
+        log.emplace_back(message.begin() + 1, message.end());
     }
     void on_link_down(Instant /*now*/, LinkId /*id*/) override {
         log.emplace_back("down");
         if (throws) throw std::domain_error("down");
     }
-    void say(std::string_view text) { wire.send(link, view(std::vector<std::uint8_t>(text.begin(), text.end()))); }
+    void say(std::string_view text) {
+        Buffer message{wire_version};
+        message.insert(message.end(), text.begin(), text.end());
+        wire.send(link, view(message));
+    }
 
     Waker waker;
     LinkWire wire;
