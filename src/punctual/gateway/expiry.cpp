@@ -35,6 +35,7 @@ Expiry::Expiry(const Retention& retention, const Notes& found, Notes& changes)
     : retention_(retention), changes_(changes), latest_trimmed_(find_note<UtcTime>(found, latest_note)) {
     if (auto kept = find_note<Kept>(found, expiry_note); kept && kept->trimmed.batches.well_formed()) {
         kept_ = std::move(*kept);
+        raise(latest_trimmed_, kept_.trimmed.horizon());
         return;
     }
     kept_.age_clock = find_note<UtcTime>(found, age_note);
@@ -90,7 +91,11 @@ void Expiry::make_final(std::optional<UtcTime> horizon) {
     save();
 }
 
-void Expiry::save() { changes_[expiry_note] = to_note(kept_); }
+void Expiry::save() {
+    changes_[expiry_note] = to_note(kept_);
+    // The horizon stands in for it at the next start, unless it is a time that has yet to come.
+    if (ticked_at_ && latest_trimmed_ && is_ahead(*latest_trimmed_)) changes_[latest_note] = to_note(*latest_trimmed_);
+}
 
 UtcTime Expiry::birth_of(UtcTime date, const wire::Page& page) const {
     if (!page.birth || !page.reached) return date;
@@ -127,7 +132,7 @@ void Expiry::on_trimmed(const Segment& segment, const SegmentIndex& left) {
     kept_.untrimmed_from = std::max(kept_.untrimmed_from, segment.to);
     if (!segment.times) return save();
     UtcTime date = segment.date();
-    if (date > latest_trimmed_) changes_[latest_note] = to_note(latest_trimmed_.emplace(date));
+    raise(latest_trimmed_, date);
     if (is_ahead(date)) {
         raise(kept_.trimmed.ahead, date);
         date = left.first_dated() != nullptr ? std::min(left.first_dated()->date(), utc_) : utc_;
