@@ -260,6 +260,19 @@ TEST_F(BlockWrite, MovesNothingIfOneValveCannotBeCommanded) {
     EXPECT_THAT(plant.commands, IsEmpty());
 }
 
+TEST_F(BlockWrite, WaitsForAGatewayThatRestartsButNotPastItsTime) {
+    ASSERT_EQ(write(0, {27648, 30, 1}), Refusal::none);
+    plant.commands.clear();
+    plant.cut_off = pump;
+    plant.gateway_restarts = true;
+    EXPECT_EQ(try_write(0, {27648, 30, 1}), std::nullopt);
+    EXPECT_EQ(try_write(0, {27648, 30, 1}, 200ms), Refusal::path_unavailable);
+    EXPECT_THAT(plant.commands, IsEmpty());
+    plant.cut_off.reset();
+    EXPECT_EQ(try_write(0, {27648, 30, 1}), Refusal::none);
+    EXPECT_THAT(plant.commands, ElementsAre("100", "speed=3, run=true"));
+}
+
 TEST_F(BlockWrite, IsAnsweredOnlyOnceItsBidIsDecided) {
     EXPECT_EQ(try_write(0, {27648, 30, 1}), std::nullopt);
     plant.taken = pump;

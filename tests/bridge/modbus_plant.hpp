@@ -26,7 +26,7 @@ public:
                 .reachable = flow != cut_off};
     }
     [[nodiscard]] std::vector<GatewayStatus> gateways() const override {
-        return {{Address{0}}, {Address{1}}, {Address{2}}};
+        return {{.gateway = Address{0}, .restarts = gateway_restarts}, {Address{1}}, {Address{2}}};
     }
     void subscribe(ControlListener& listener) override { listeners_.push_back(&listener); }
     void open(FlowId flow) override { opened.insert(flow); }
@@ -95,6 +95,7 @@ public:
                                       {pump, {{"speed", ValueType::int32}, {"run", ValueType::boolean}}}}}};
     std::optional<FlowId> taken;  ///< By another controller.
     std::optional<FlowId> cut_off;
+    bool gateway_restarts = false;
     std::set<FlowId> opened;
     std::vector<std::string> commands;
     std::vector<HistoryRow> stored;

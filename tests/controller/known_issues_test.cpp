@@ -121,25 +121,5 @@ TEST_F(FourthRelapse, LimitIsFreeAgainOnceAnotherGatewayHasGoneAndCome) {
     expect_known_issue(promised_for, {.right = testing::Lt(1s), .at_worst = testing::Le(2s)});
 }
 
-// The Modbus server refuses a write unless its valve is `reachable`.
-TEST(PlannedRestart, KnownIssueAValveSeemsOutOfReachWhileItsGatewayRestarts) {
-    Bench bench;
-    for (const std::size_t other : {1, 2}) bench.gateways[other].route_cost.reset();
-    Seat& seat = bench.add({valve});
-    bench.admit(seat, valve);
-    ASSERT_TRUE(seat.controller.status(valve).reachable);
-    bench.gateways[0].running = false;
-    Buffer parting;
-    encode_message<wire::ToController>(parting, wire::Pulse{.beat = {bench.now}, .ready = true, .parting = true});
-    seat.controller.on_link_message(bench.now, LinkId{0}, view(parting));
-    seat.controller.on_link_down(bench.now, LinkId{0});
-    seat.results.clear();
-    bench.command(seat);
-    seat.controller.on_wakeup(bench.now);
-    ASSERT_TRUE(std::ranges::none_of(
-        seat.results, [](const CommandResult& result) { return result.outcome == CommandOutcome::not_sent; }));
-    expect_known_issue(seat.controller.status(valve).reachable, {.right = true, .at_worst = false});
-}
-
 }  // namespace
 }  // namespace punctual::controller_test

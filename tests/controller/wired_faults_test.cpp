@@ -211,5 +211,28 @@ TEST_F(WiredFaults, CommandsLeaveAGatewayWhoseWireIsSlow) {
     EXPECT_THAT(seat.marks(valve), testing::IsEmpty());
 }
 
+// The Modbus server holds a write back for so long.
+TEST(PlannedRestart, IsShownUntilItsGatewayIsOverdue) {
+    Bench bench;
+    for (const std::size_t other : {1, 2}) bench.gateways[other].route_cost.reset();
+    Seat& seat = bench.add({valve});
+    bench.admit(seat, valve);
+    ASSERT_TRUE(seat.controller.status(valve).reachable);
+    bench.gateways[0].running = false;
+    Buffer parting;
+    encode_message<wire::ToController>(parting, wire::Pulse{.beat = {bench.now}, .ready = true, .parting = true});
+    seat.controller.on_link_message(bench.now, LinkId{0}, view(parting));
+    seat.controller.on_link_down(bench.now, LinkId{0});
+    seat.results.clear();
+    bench.command(seat);
+    seat.controller.on_wakeup(bench.now);
+    ASSERT_TRUE(std::ranges::none_of(
+        seat.results, [](const CommandResult& result) { return result.outcome == CommandOutcome::not_sent; }));
+    EXPECT_TRUE(seat.controller.gateways()[0].restarts);
+    EXPECT_FALSE(seat.controller.gateways()[1].restarts);
+    bench.run_for(1s);
+    EXPECT_FALSE(seat.controller.gateways()[0].restarts);
+}
+
 }  // namespace
 }  // namespace punctual::controller_test

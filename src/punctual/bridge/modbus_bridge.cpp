@@ -14,8 +14,8 @@ namespace {
 /// How long the port stays shut so that the first answer has the last values. No controller can command any sooner.
 constexpr Duration wait_for_history = 1s;
 
-/// How often a write looks whether the bid for its valve has been won.
-constexpr Duration charge_poll = 1ms;
+/// How often a write that waits for its valve is tried again.
+constexpr Duration write_poll = 1ms;
 
 std::unique_ptr<RegisterLayout> layout_in(const std::filesystem::path& file, const Directory& directory,
                                           const ModbusOptions& options) {
@@ -56,7 +56,7 @@ void ModbusBridge::finish() {
 
 Refusal ModbusBridge::pass_to_loop(ModbusRequest& request, const std::stop_token& stop) {
     using Reply = std::pair<std::optional<Refusal>, ModbusRequest>;
-    for (;; std::this_thread::sleep_for(charge_poll)) {
+    for (;; std::this_thread::sleep_for(write_poll)) {
         const auto task = std::make_shared<std::packaged_task<Reply()>>([this, copy = request]() mutable {
             const std::optional<Refusal> refusal = answer(copy);
             return Reply{refusal, std::move(copy)};

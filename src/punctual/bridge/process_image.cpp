@@ -133,11 +133,13 @@ Sample ProcessImage::sample(FlowId flow, Instant now) const {
 
 ProcessImage::Dispatch ProcessImage::command(const std::map<FlowId, Payload>& commands, const Reception& reception) {
     const Instant now = port_.now();
-    const bool can_go = std::ranges::all_of(commands, [&](const auto& command) {
-        const FlowStatus status = port_.status(command.first);
-        return status.reachable && is_available(status) &&
+    const bool may_go = std::ranges::all_of(commands, [&](const auto& command) {
+        return is_available(port_.status(command.first)) &&
                find(command.first)->writes.may_send(reception, format(command.first)->flow(), now);
     });
+    const auto is_reachable = [this](const auto& command) { return port_.status(command.first).reachable; };
+    const bool can_go = may_go && std::ranges::all_of(commands, is_reachable);
+    if (may_go && !can_go && std::ranges::any_of(port_.gateways(), &GatewayStatus::restarts)) return Dispatch::waits;
     bool in_charge = true;
     for (const auto& [valve, payload] : commands) {
         const FlowStatus status = port_.status(valve);
@@ -151,7 +153,7 @@ ProcessImage::Dispatch ProcessImage::command(const std::map<FlowId, Payload>& co
         in_charge = in_charge && status.in_charge;
     }
     if (!can_go) return Dispatch::refused;
-    if (!in_charge) return Dispatch::awaits_charge;
+    if (!in_charge) return Dispatch::waits;
 
     for (const auto& [valve, payload] : commands) {
         find(valve)->writes.on_sent(reception, format(valve)->flow());

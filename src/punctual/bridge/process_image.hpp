@@ -40,9 +40,9 @@ public:
     /// Takes history's last payload that is no fault, unless the flow has one.
     void restore_sound(FlowId flow, const Payload& payload);
 
-    enum class Dispatch : std::uint8_t { sent, refused, awaits_charge };
-    /// Sends all of a write's commands, or none. Their deadlines count from its reception. A vacant valve is bid for
-    /// first, which takes a round trip: call again until that is over.
+    enum class Dispatch : std::uint8_t { sent, refused, waits };
+    /// Sends all of a write's commands, or none. Their deadlines count from its reception. A write `waits` while a
+    /// vacant valve is being taken, or a gateway restarts: call again until it is sent or refused.
     Dispatch command(const std::map<FlowId, Payload>& commands, const Reception& reception);
     /// Gives up the valves that are no longer written to, or whose bids have failed, so that other controllers may have
     /// them.

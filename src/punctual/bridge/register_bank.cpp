@@ -100,7 +100,7 @@ std::optional<Refusal> RegisterBank::write(RegisterPlace first, std::span<const 
         }
     }
     const ProcessImage::Dispatch dispatch = image_.command(commands, reception);
-    if (dispatch == ProcessImage::Dispatch::awaits_charge) return std::nullopt;
+    if (dispatch == ProcessImage::Dispatch::waits) return std::nullopt;
     return dispatch == ProcessImage::Dispatch::sent ? Refusal::none : Refusal::path_unavailable;
 }
 

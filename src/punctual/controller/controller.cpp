@@ -128,7 +128,11 @@ const Directory& Controller::directory() const { return logic_->directory; }
 
 FlowStatus Controller::status(FlowId flow) const { return logic_->status(flow); }
 
-std::vector<GatewayStatus> Controller::gateways() const { return logic_->around.gateway_states.all(); }
+std::vector<GatewayStatus> Controller::gateways() const {
+    std::vector<GatewayStatus> all = logic_->around.gateway_states.all();
+    for (GatewayStatus& each : all) each.restarts = logic_->around.gateways.is_restarting(now(), each.gateway);
+    return all;
+}
 
 void Controller::subscribe(ControlListener& listener) { logic_->listeners.push_back(&listener); }
 

@@ -31,6 +31,8 @@ struct GatewayStatus {
     std::string reason;      ///< For an engineer. Empty when working or unknown.
     Duration sync{};         ///< What a sync of its disk has lately taken.
     std::uint32_t load = 0;  ///< The readings and receipts that it has lately heard each second. 0 when lost.
+    /// It has just stopped in order, as in a planned restart. It may be back within a command's deadline.
+    bool restarts = false;
 };
 
 }  // namespace punctual
