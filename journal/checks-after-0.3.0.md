@@ -21,9 +21,9 @@ All but the first two come from reading.
 - A slow wire dates readings too early, so losses just after an admission may go uncharged (`ReadingFlow::skip_to`). [It was so, and is fixed](bugs/slow-wire-left-losses-uncharged.md).
 - A gateway that hears late of a replaced transmitter could pass on the old one's serials, and shut the new one out.
 - `ValveFlow::settle` looks only at the oldest command, so one with an earlier `issued` may end after D + 1 s.
-- A gateway at its size limit that has inherited a small peer's horizon may decline rows, which then stay on one disk.
+- A gateway at its size limit that has inherited a small peer's horizon may decline rows, which then stay on one disk. [It did, and is fixed](bugs/inherited-horizon-declines-rows.md).
 - A Python reading keeps the state that it had on entering the inbox, so it can be `good` after `events` has given a mark.
-- With `--disk`, a hang of the folder's disk may stop a sound store, through `store.mark`.
+- With `--disk`, a hang of the folder's disk may stop a sound store, through `store.mark`. [It did, and is fixed](bugs/store-waits-for-its-folders-disk.md).
 
 ## Leads that may stop a loop
 

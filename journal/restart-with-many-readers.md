@@ -14,7 +14,6 @@ Each figure is of six restarts, 8 s apart, of a plant with three gateways, three
 | as it was | 4 | 4, 4, 13, 4, 4, 7 |
 | readers' handshakes wait, and begin 1 ms apart, on the loop | 1 | 0, 0, 1, 2, 24, 1 |
 | **readers' handshakes wait, and all are done on worker threads** | 0 | 0 in each |
-RUNS
 
 The second design is the commit "Let readers' handshakes wait their turn". It rested on a wrong guess, that a handshake takes 1 ms. It let the controller in, but still made the loop late for its radios.
 
