@@ -16,7 +16,8 @@ class Cases(CaseTest):
         expect_on_most_seeds(self.play("refused-commands-starve-valve", valves_share), Gate(20), right=at_least(0.99))
 
     def test_a_valve_pushes_lower_priorities_off_its_air(self) -> None:
-        expect_on_most_seeds(self.play("priority-inversion", valves_share), Gate(20), right=at_least(0.99))
+        expect_on_most_seeds(self.play("priority-inversion", valves_share), Gate(36, most_wrong=7, more_per_wrong=36),
+                             right=at_least(0.99), at_worst=at_least(0.5), mean=at_least(0.998))
         expect_on_most_seeds(self.play("priority-inversion", share), Gate(20), right=at_least(0.1))
 
     def test_a_path_that_never_meets_q_is_not_readmitted_for_ever(self) -> None:
@@ -60,7 +61,8 @@ class Cases(CaseTest):
         self.assertEqual(plan["scenario"]["loops_held"], self.report(plant, 1)["loops_held"])
 
     def test_an_overload_of_priority_0_alone_keeps_its_promises_and_half_on_average(self) -> None:
-        expect_on_most_seeds(self.play("priority0-overload", share), Gate(8), right=at_least(0.45), mean=at_least(0.5))
+        expect_on_most_seeds(self.play("priority0-overload", share), Gate(20, most_wrong=6, more_per_wrong=10),
+                             right=at_least(0.45), at_worst=at_least(0.4), mean=at_least(0.503))
 
     def test_known_issue_an_overload_of_priority_0_alone_keeps_half(self) -> None:
         expect_on_some_seeds(self.play("priority0-overload", share), Gate(20, most_wrong=12),

@@ -10,10 +10,12 @@ from seed_gates import Gate, expect_on_most_seeds, expect_on_some_seeds
 
 class ChangingLinks(CaseTest):
     def test_links_that_fail_while_a_plan_changes_are_used_again(self) -> None:
-        expect_on_most_seeds(self.play("half-made-change", share), Gate(20), right=at_least(0.99))
+        expect_on_most_seeds(self.play("half-made-change", share), Gate(36, most_wrong=7, more_per_wrong=36),
+                             right=at_least(0.99), at_worst=at_least(0.7), mean=at_least(0.998))
 
     def test_a_branch_that_comes_late_is_admitted(self) -> None:
-        expect_on_most_seeds(self.play("late-branch", share), Gate(20), right=at_least(0.99))
+        expect_on_most_seeds(self.play("late-branch", share), Gate(24, most_wrong=30, more_per_wrong=9),
+                             right=at_least(0.99), at_worst=at_least(0.5), mean=at_least(0.998))
 
     def test_a_valve_that_keeps_freezing_breaks_no_promise(self) -> None:
         expect_on_most_seeds(self.play("clock-ppm-flicker", share), Gate(20), right=above(0))

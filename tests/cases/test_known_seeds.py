@@ -37,14 +37,15 @@ class OneSeed(ProgramTest):
 class ValveInALowerAlarm(OneSeed):
     options: list[str] = []
     marked = Gate(45, most_wrong=7)
+    least_share = 0.3
 
     def alarm(self, seed: int) -> dict[str, Any]:
         return self.simulate(PRIORITY_INVERSION, PRIORITY_INVERSION / "scenarios/s.toml", seed, *self.options)
 
     def test_the_alarm_keeps_a_share(self) -> None:
         expect_on_most_seeds(lambda seed: float(self.alarm(seed)["by_priority"]["3"]),
-                             Gate(self.marked.seeds, most_wrong=2), right=above(0.1), at_worst=above(0.05),
-                             mean=above(0.2))
+                             Gate(self.marked.seeds, most_wrong=2, more_per_wrong=20),
+                             right=above(0.1), at_worst=above(0.05), mean=above(0.2))
 
     def test_known_issue_the_valve_is_not_marked(self) -> None:
         quiet = self.scenario("duration_s = 183\nscore = [60, 180]")
@@ -58,12 +59,17 @@ class ValveInALowerAlarm(OneSeed):
             return float(alarm["by_priority"]["0"])
 
         expect_on_some_seeds(share_if_marked, self.marked, right=equal_to(None),
-                             at_worst=lambda share: (share or 0) > 0.3, search_to=1000)
+                             at_worst=lambda share: (share or 0) > self.least_share, search_to=1000)
 
 
 class ValveInALowerAlarmOnANarrowBand(ValveInALowerAlarm):
     options = ["--set=radio.channels=[11, 15]"]
     marked = Gate(10, most_wrong=7)
+    least_share = 0.1
+
+    def test_the_valve_seldom_loses_most_of_its_share(self) -> None:
+        expect_on_most_seeds(lambda seed: float(self.alarm(seed)["by_priority"]["0"]),
+                             Gate(14, most_wrong=5, more_per_wrong=22), right=above(0.3), at_worst=above(0.1))
 
 
 class DeadValves(OneSeed):
@@ -74,7 +80,8 @@ class DeadValves(OneSeed):
                 self.assertEqual(own_share(self.line(DEAD_VALVES, "without", seed, with_lesser=False)), 1, seed)
             return with_them
 
-        expect_on_some_seeds(share, Gate(40, most_wrong=4), right=above(0.96), at_worst=at_least(0.7), search_to=1000)
+        expect_on_some_seeds(share, Gate(42, most_wrong=45, more_per_wrong=7),
+                             right=above(0.96), at_worst=at_least(0.7), search_to=1000)
 
 
 class RationInAQuietPlant(OneSeed):
@@ -106,8 +113,8 @@ class CrashOfALoadedRelay(OneSeed):
         return share
 
     def test_known_issue_the_crash_is_repaired(self) -> None:
-        expect_on_some_seeds(self.on_time_share, Gate(40, most_wrong=6), right=above(self.REPAIRED),
-                             at_worst=above(0.1), search_to=700)
+        expect_on_some_seeds(self.on_time_share, Gate(45, most_wrong=21, more_per_wrong=4),
+                             right=above(self.REPAIRED), at_worst=above(0.1), search_to=700)
 
     def test_known_issue_few_messages_miss_after_the_repair(self) -> None:
         """The test above answers for the seeds that have no repair."""

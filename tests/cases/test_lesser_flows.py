@@ -74,6 +74,13 @@ class LesserFlows(ProgramTest):
 
         expect_on_some_seeds(lead, Gate(20, most_wrong=14), right=below(CHANCE), at_worst=below(0.9), search_to=200)
 
+    def cost_of_priority_3(self, seed: int) -> float:
+        return self.most_cost(draw(seed, refused=False), seed)
+
     def test_known_issue_priority_3_costs_a_promise_on_some_plants(self) -> None:
-        expect_on_some_seeds(lambda seed: self.most_cost(draw(seed, refused=False), seed), Gate(50, most_wrong=6),
-                             right=below(CHANCE), at_worst=below(0.5), search_to=400)
+        expect_on_some_seeds(self.cost_of_priority_3, Gate(53, most_wrong=37, more_per_wrong=5),
+                             right=below(CHANCE), at_worst=below(0.9), search_to=400)
+
+    def test_priority_3_seldom_costs_half(self) -> None:
+        expect_on_most_seeds(self.cost_of_priority_3, Gate(59, most_wrong=10, more_per_wrong=30),
+                             right=below(0.5), at_worst=below(0.9))
