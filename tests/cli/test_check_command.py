@@ -26,7 +26,8 @@ class Check(ProgramTest):
             "\n".join([f"{head},{headings}", *(f"{row},{cells}" for row in rows)]))
 
     def cautions(self) -> dict[str, list[str]]:
-        return {each["kind"]: each["names"] for each in json.loads(self.punctual("check", "plant", "--json"))["cautions"]}
+        understood = json.loads(self.punctual("check", "plant", "--json"))
+        return {each["kind"]: each["names"] for each in understood["cautions"]}
 
     def test_every_command_that_loads_a_plant_names_the_columns_that_it_ignores(self) -> None:
         self.edit_starter("Alarm period (ms),,Fail position", "50,x,FC")
@@ -34,7 +35,8 @@ class Check(ProgramTest):
         for command in "check", "links", "sim", "plan", "apply":
             done = subprocess.run([os.environ["PUNCTUAL"], command, "plant"], cwd=self.scratch, capture_output=True,
                                   text=True, env=os.environ | {"XDG_STATE_HOME": str(self.scratch)})
-            self.assertEqual(done.stderr.count('ignored: "Alarm period (ms)", "column 12", "Fail position"'), 1, command)
+            named = done.stderr.count('ignored: "Alarm period (ms)", "column 12", "Fail position"')
+            self.assertEqual(named, 1, command)
 
     def test_a_heading_that_is_not_utf8_is_named_in_json(self) -> None:
         self.edit_starter("Temp X", "1")

@@ -39,6 +39,13 @@ class ModbusMap(ServingTest):
     def serve(self, *options: str) -> subprocess.Popen[str]:
         return self.start("modbus", "--listen", str(self.port), "--map-file", self.map, *options)
 
+    def test_the_columns_that_are_ignored_are_named(self) -> None:
+        self.run_plant()
+        self.map.write_text("flow,address,type,substitute,Engineering range\nPT.PV,30001,float,nan,0-10\n")
+        done = subprocess.run([os.environ["PUNCTUAL"], "modbus", "--map", "--map-file", self.map],
+                              capture_output=True, text=True, check=True)
+        self.assertIn('map.csv: these columns are ignored: "Engineering range"', done.stderr)
+
     def mbpoll(self, table: str, address: int, *words: str) -> subprocess.CompletedProcess[str]:
         return subprocess.run(["mbpoll", "-1", "-q", "-0", "-B", "-o", "10", "-p", str(self.port), "-t", table,
                                "-r", str(address), "127.0.0.1", *words], capture_output=True, text=True)

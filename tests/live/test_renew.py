@@ -87,6 +87,16 @@ class Certificates(RenewalTest):
 
 
 class Keys(RenewalTest):
+    def test_the_plant_key_is_not_renewed_over_an_edit_that_was_only_provisioned(self) -> None:
+        self.spread()
+        for name in "devices.csv", "flows.csv":
+            rows = (self.plant / name).read_text().splitlines()
+            (self.plant / name).write_text("\n".join(row for row in rows if "PT-2" not in row))
+        self.punctual("provision", self.plant, "--addresses=addresses.toml", "--state=state")
+        self.assertIn("not in force", self.punctual("renew", "plant-key", "--watch", "4", status=2))
+        self.punctual("apply", self.plant, "--watch", "6")
+        self.assertIn("under the new key", self.punctual("renew", "plant-key", "--watch", "4", status=1))
+
     def test_the_plant_key_is_renewed_though_the_command_is_killed(self) -> None:
         with open(self.plant / "devices.csv", "a") as devices:
             devices.write("RP-1,repeater,6,6\n")

@@ -32,7 +32,6 @@ protected:
         Directory next{.flows = {{"XV", "", {.payload_bytes = bytes}}}};
         next.instruments.add({.variables = variables});
         revise_formats(next, lists, day(on_day));
-        std::erase_if(next.instruments.revisions, std::mem_fn(&FormatRevision::is_respelling));
         lists = next;
     }
 

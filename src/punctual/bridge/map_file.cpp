@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "punctual/bridge/map_columns.hpp"
+#include "punctual/host/log_line.hpp"
+#include "punctual/plant/cautions.hpp"
 
 namespace punctual::bridge {
 namespace {
@@ -18,6 +20,9 @@ public:
 
     std::vector<MapRow> read(const ModbusOptions& options) {
         const Sheet sheet(file_, is_default_map() ? default_map_columns(names_) : map_columns(names_), mistakes_);
+        // The absent ones are left out, since a map's layout also has other products' columns, only to refuse them.
+        if (const IgnoredColumns ignored = sheet.ignored_columns(); !ignored.headings.empty())
+            host::log_line(caution_about({ignored.file, ignored.headings}).text);
         for (const Sheet::Row& row : sheet.rows()) add(row, options);
         // A row that is missing for its own mistake would have the others blamed too.
         mistakes_.throw_if_any();

@@ -33,16 +33,18 @@ constexpr std::array valve_rules{
 
 }  // namespace
 
+Caution caution_about(const IgnoredColumns& columns) {
+    const auto& [file, headings, absent] = columns;
+    std::vector<std::string> quoted(headings.size());
+    std::ranges::transform(headings, quoted.begin(), shown);
+    std::string text = fmt::format("{}: these columns are ignored: {}", file, fmt::join(quoted, ", "));
+    if (!absent.empty()) text += fmt::format(". These could be read, but are not there: {}", fmt::join(absent, ", "));
+    return {"ignored_columns", headings, text};
+}
+
 std::vector<Caution> ignored_column_cautions(const Plant& plant) {
-    std::vector<Caution> cautions;
-    for (const auto& [file, headings, absent] : plant.ignored_columns) {
-        std::vector<std::string> quoted(headings.size());
-        std::ranges::transform(headings, quoted.begin(), shown);
-        std::string text = fmt::format("{}: these columns are ignored: {}", file, fmt::join(quoted, ", "));
-        if (!absent.empty())
-            text += fmt::format(". These could be read, but are not there: {}", fmt::join(absent, ", "));
-        cautions.push_back({"ignored_columns", headings, text});
-    }
+    std::vector<Caution> cautions(plant.ignored_columns.size());
+    std::ranges::transform(plant.ignored_columns, cautions.begin(), caution_about);
     return cautions;
 }
 

@@ -14,6 +14,7 @@ struct Caution {
     std::string text;                ///< A line for people, which names them all.
 };
 
+Caution caution_about(const IgnoredColumns& columns);
 /// One for each file that has columns which nothing reads. Every command that loads a plant prints these.
 std::vector<Caution> ignored_column_cautions(const Plant& plant);
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "punctual/core/lineage.hpp"
 #include "punctual/live/provisioning/consult.hpp"
 #include "punctual/live/provisioning/plant_numbers.hpp"
 #include "punctual/live/provisioning/renewal_record.hpp"
@@ -9,9 +10,10 @@
 namespace punctual::renewal {
 
 GatewayPoll::GatewayPoll(const live::StateFolder& state, Duration patience)
-    : administrator_(std::in_place, loop_, state),
-      patience_(patience),
-      directory_(live::learn(state, administrator_->read(live::known_numbering(state).directory)).directory) {
+    : administrator_(std::in_place, loop_, state), patience_(patience) {
+    const live::GatewayLists lists = administrator_->read(live::known_numbering(state).directory);
+    directory_ = live::learn(state, lists).directory;
+    has_undeployed_edit_ = !lists.empty() && !same_lists(directory_, lists.directory());
     if (const std::string doubt = administrator_->doubt(); !doubt.empty()) throw BadInput(doubt);
     for (const DeviceEntry& node : directory_.devices) {
         if (node.role == Role::gateway) requests_[node.name];

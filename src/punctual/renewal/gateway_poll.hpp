@@ -21,6 +21,8 @@ public:
 
     /// The newest lists.
     [[nodiscard]] const Directory& directory() const { return directory_; }
+    /// Whether the newest lists are an edit that the gateways which answer do not have.
+    [[nodiscard]] bool has_undeployed_edit() const { return has_undeployed_edit_; }
     /// What each listed gateway is sent by `ask`.
     std::map<std::string, wire::Renewal>& requests() { return requests_; }
 
@@ -43,6 +45,7 @@ private:
     std::optional<live::Administrator> administrator_;
     Duration patience_;
     Directory directory_;
+    bool has_undeployed_edit_ = false;
     std::map<std::string, wire::Renewal> requests_;
 };
 

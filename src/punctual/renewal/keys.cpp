@@ -101,6 +101,12 @@ void Keys::renew_hop_key() {
 }
 
 std::set<std::string> Keys::renew_plant_key(bool force) {
+    // The operator would copy it to the devices with their keys, and one that it removes would be shut out unnamed.
+    if (gateways_.has_undeployed_edit()) {
+        throw BadInput(
+            "the state folder has an edit of the lists that is not in force, and the devices' new files would carry "
+            "it. Make sure that the plant's files say what should run, and run `punctual apply` first");
+    }
     // An earlier run may have gone on without some devices, and have ended before it could name them.
     std::set<std::string> left_out = keys_.renewed.stage == Stage::switched ? await_devices() : std::set<std::string>{};
     force |= keys_.renewed.stage == Stage::switched;

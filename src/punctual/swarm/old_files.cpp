@@ -16,6 +16,7 @@ void draw_old_files(Dice& dice, Trial& trial) {
         // A valve with other units would rightly obey nothing.
         if (flow.direction == Direction::up && dice.chance(0.5)) old.instruments.add({flow.id, {{.units = "bar"}}});
     }
+    // The change of units is a mistake now, but earlier releases made it.
     revise_formats(lists, old, sim::midnight);
     inherit(lists, old);
     trial.options.devices_lists = std::make_shared<const Directory>(std::move(old));

@@ -88,11 +88,12 @@ std::vector<std::string> revise_formats(Directory& next, const Directory& before
         std::vector<FormatRevision> all(kept.begin(), kept.end());
         if (const auto old = old_formats.find(flow.spec.id); all.empty() && old != old_formats.end())
             all.push_back(revision_of(old->second, {}));
-        if (const std::string mistake = mistake_of(format, all, same_units); !mistake.empty())
-            mistakes.push_back(fmt::format("flow {:?} {}", flow.name, mistake));
         const auto next_time = [&] { return all.empty() ? UtcTime{} : std::max(now, all.back().since + 1us); };
-        if (auto spelling = all.empty() ? std::nullopt : respelt(all.back().variables, format.variables()))
+        if (const std::string mistake = mistake_of(format, all, same_units); !mistake.empty()) {
+            mistakes.push_back(fmt::format("flow {:?} {}", flow.name, mistake));
+        } else if (auto spelling = all.empty() ? std::nullopt : respelt(all.back().variables, format.variables())) {
             all.push_back({.flow = flow.spec.id, .since = next_time(), .variables = *std::move(spelling)});
+        }
         all.push_back(revision_of(format, next_time()));
         const auto says_nothing = [&](const FormatRevision& revision) {
             return revision.payload_bytes == flow.spec.payload_bytes && revision.variables == Instrument{}.variables;
