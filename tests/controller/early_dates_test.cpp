@@ -54,6 +54,20 @@ TEST_P(EarlyDates, LossesAreChargedIfTheReadingAfterThemIsDatedEarlierThanTheOne
     EXPECT_EQ(charged(seat), 3);
 }
 
+TEST_P(EarlyDates, ARestartIsNotChargedForTheTimeThatItsFirstReadingSpentOnTheWay) {
+    const Seat& seat = add({pressure});
+    await_admission(seat, 0ms);
+    readings(100, 0ms);
+    run_for(10 * pace);
+    next_serial[pressure] = serial_block + 1;
+    const Instant sent = now;
+    run_for(200ms);
+    tell(wire::Evidence{.arrivals = {{pressure, serial_block, payload_of(0), sent, now - sent}}});
+    run_for(100ms);
+    EXPECT_GE(charged(seat), 10);
+    EXPECT_LE(charged(seat), 13);
+}
+
 TEST_P(EarlyDates, AReadingFromJustAfterAnAdmissionCountsAsPromised) {
     const Seat& seat = add({pressure});
     await_admission(seat, 100ms);

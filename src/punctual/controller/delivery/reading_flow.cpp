@@ -350,8 +350,8 @@ void ReadingFlow::skip_to(Serial serial, const Witness& witness) {
     const bool restarted = serial / serial_block != (*next_ - 1) / serial_block;
     // The most that were lost in a time that ends by the witness. An alarm's first may follow the one before at once,
     // and so may a new life's.
-    const auto most_lost = [&](Instant from, Instant until, Duration spacing) -> std::int64_t {
-        until = std::min(until, witness.sent.latest - (witness.is_next_reading ? spacing : 0us));
+    const auto most_lost = [&](Instant from, Instant until, Instant witness_sent, Duration spacing) -> std::int64_t {
+        until = std::min(until, witness_sent - (witness.is_next_reading ? spacing : 0us));
         // A time that begins with a reading has that to spare.
         const int at_once = (may_burst(spec()) ? 1 : 0) + (restarted && from != last_arrived_ ? 1 : 0);
         return at_once + (until < from ? 0 : (until - from) / spacing + 1);
@@ -359,9 +359,11 @@ void ReadingFlow::skip_to(Serial serial, const Witness& witness) {
     auto at_most = static_cast<std::int64_t>(std::min(serial - *next_, serial_block * serial_block));
     std::int64_t at_least = at_most;
     if (restarted) {
-        // The device may have restarted, and then nobody knows what it sent last: charge its fastest rate.
+        // The device may have restarted, and then nobody knows what it sent last: charge its fastest rate. A slow wire
+        // dates the news at both ends of the gap too early alike.
         at_least = std::min(at_most, static_cast<std::int64_t>(serial % serial_block));
-        at_most = std::max(at_least, std::min(at_most, most_lost(settled_until_, never, proven_pace)));
+        at_most =
+            std::max(at_least, std::min(at_most, most_lost(settled_until_, never, witness.likely_by, proven_pace)));
     }
     // A sensor that sends faster than it may is charged for what it really sent.
     const bool too_fast = (at_least - 1) * proven_pace > span;
@@ -371,7 +373,7 @@ void ReadingFlow::skip_to(Serial serial, const Witness& witness) {
     const Instant from = std::max(settled_until_, admission().admitted_from());
     const Instant until = std::min(witness.sent.latest, admission().admitted_until());
     MissedReadings::Run run{.from = *next_, .ended = until};
-    run.count = until < from ? 0 : std::min(at_most, most_lost(from, until, closest));
+    run.count = until < from ? 0 : std::min(at_most, most_lost(from, until, witness.sent.latest, closest));
     // Otherwise serials say how many were lost, and all of them were promised.
     if (run.count > 0 && (restarted || until < witness.sent.latest || from > settled_until_)) {
         run.exposure = exposure_until(until, closest);
