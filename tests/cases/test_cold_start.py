@@ -5,7 +5,7 @@ import random
 from pathlib import Path
 
 from program import SOURCE, ProgramTest
-from seed_gates import play_all
+from seed_gates import first_seeds, play_all
 
 PILOT = SOURCE / "plants/pilot"
 
@@ -29,4 +29,4 @@ class ColdStart(ProgramTest):
         return set(column(PILOT / "flows.csv", "flow")) - set(column(record / "delivered.csv", "flow"))
 
     def test_every_flow_delivers_a_message_of_its_first_twenty_seconds(self) -> None:
-        self.assertEqual(play_all(self.silent_flows, range(1, 21)), [set()] * 20)
+        self.assertEqual(play_all(self.silent_flows, first_seeds(20)), dict.fromkeys(first_seeds(20), set()))
