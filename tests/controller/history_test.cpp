@@ -332,6 +332,45 @@ TEST_F(DifferingStandby, WritesItsMarkBesideAnUnrelatedKeeperOfTheFlow) {
     EXPECT_EQ(changes.rows.size() - own.rows.size(), 1) << "the other has only admitted it";
 }
 
+/// A bridge has every sensor open. It sees the same readings as any other controller.
+struct BesideABridge : HistoryTest {
+    Seat& add_bridge() {
+        return add({level}, {.name = "bridge", .time_of_day = UtcTime{1000h}, .defers_sensors = true});
+    }
+    void readings(int count) {
+        repeat(count, 1s, [&](int) { sample(level); });
+    }
+    /// After a silence of the sensor.
+    std::vector<FlowState> states() {
+        std::vector<FlowState> found;
+        run_for(4s);
+        for (const HistoryRow& row : ask({.flow = level, .kind = RowKind::status}).rows)
+            found.push_back(static_cast<FlowState>(row.code));
+        return found;
+    }
+};
+
+TEST_F(BesideABridge, ASensorsHistoryIsItsControllersAlone) {
+    add({level}, {.name = "B", .time_of_day = UtcTime{1000h}});
+    add_bridge();
+    readings(10);
+    EXPECT_THAT(states(), testing::ElementsAre(FlowState::admitted, FlowState::degraded));
+}
+
+TEST_F(BesideABridge, ASensorThatNoControllerHasGetsTheBridgesRows) {
+    add_bridge();
+    readings(10);
+    EXPECT_THAT(states(), testing::ElementsAre(FlowState::admitted, FlowState::degraded));
+}
+
+TEST_F(BesideABridge, ASensorWhoseControllerHasDiedGetsTheBridgesRows) {
+    Seat& controller = add({level}, {.name = "B", .time_of_day = UtcTime{1000h}});
+    add_bridge();
+    readings(10);
+    controller.running = false;
+    EXPECT_THAT(states(), testing::ElementsAre(FlowState::admitted, FlowState::degraded));
+}
+
 TEST(Notes, OfTwoPrimariesThatSeeOneChangeHaveSerialsOfTheirOwn) {
     Bench bench;
     for (const char* name : {"A", "B"}) bench.add({level}, {.name = name, .time_of_day = UtcTime{1000h}});
@@ -478,37 +517,19 @@ void start_as(Bench& bench, bool is_drill) {
     }
 }
 
-/// Returns what its file then has.
-std::vector<HistoryRow> kill_while_cut_off(Bench& bench, bool is_drill) {
-    start_as(bench, is_drill);
-    Seat& seat = bench.add({valve});
-    bench.admit(seat, valve);
-    bench.run_for(500ms);
-    for (FakeGateway& gateway : bench.gateways) gateway.running = false;
-    bench.run_for(3s);
-    EXPECT_EQ(seat.controller.status(valve).state, FlowState::degraded);
-    seat.running = false;
-    return seat.controller.unconfirmed_changes();
-}
-
-TEST(Notes, OfAControllerThatIsKilledWhileCutOffAreStoredByTheNextThatIsInNoDrill) {
+TEST(Notes, ThatAnEarlierReleaseLeftUnsentAreStoredByTheNextControllerThatIsInNoDrill) {
     Bench bench;
-    std::vector<HistoryRow> unsent = kill_while_cut_off(bench, false);
-    const std::size_t before = stored(bench, RowKind::status).size();
+    const HistoryRow mark{.flow = valve, .kind = RowKind::status, .code = number(FlowState::degraded)};
     for (const bool is_drill : {true, false}) {
         start_as(bench, is_drill);
         Seat& next = bench.add({});
-        next.controller.recall({}, unsent);
+        next.controller.recall({}, {mark});
+        EXPECT_FALSE(next.controller.has_stored_unsent());
         bench.run_for(3s);
         next.running = false;
-        unsent = next.controller.unconfirmed_changes();
-        EXPECT_EQ(stored(bench, RowKind::status).size() - before, is_drill ? 0 : 1);
+        EXPECT_EQ(next.controller.has_stored_unsent(), !is_drill);
+        EXPECT_EQ(stored(bench, RowKind::status).size(), is_drill ? 0 : 1);
     }
-}
-
-TEST(Notes, OfADrillAreNotLeftForTheRealPlant) {
-    Bench bench;
-    EXPECT_TRUE(kill_while_cut_off(bench, true).empty());
 }
 
 TEST(Notes, AreAllLeftWithAGatewayThatConfirmsNoneOnceTheControllerWindsUp) {

@@ -19,6 +19,8 @@ RELEASED = SOURCE / "tests/install/release-0.1.0.tar.xz"
 RELEASED_LATER = SOURCE / "tests/install/release-f5a17a5.tar.xz"
 # Likewise by 0.2.0, after `apply` had removed a sensor and added another.
 RELEASED_0_2_0 = SOURCE / "tests/install/release-0.2.0.tar.xz"
+# Likewise by 779c9f2a. Its controller was killed after the gateways had stopped, and left its marks in its folder.
+RELEASED_WITH_UNSENT_ROWS = SOURCE / "tests/install/release-779c9f2a.tar.xz"
 
 
 class Installed(ProgramTest):
@@ -71,6 +73,16 @@ class Installed(ProgramTest):
 
     def test_the_third_releases_state_opens_whole_and_its_example_controller_works(self) -> None:
         self.upgrade(RELEASED_0_2_0)
+
+    def test_the_revised_releases_state_opens_whole_with_the_rows_that_its_controller_had_not_sent(self) -> None:
+        self.upgrade(RELEASED_WITH_UNSENT_ROWS)
+        reader = "--json", "--access", "state/clients/hmi"
+        status = [json.loads(row) for row in self.punctual("history", "--kind", "status", *reader).splitlines()]
+        marked = {row["flow"] for row in status if row["state"] == "degraded" and "no gateway" in row["reason"]}
+        self.assertEqual(marked, {"PT-1.PV", "PT-3.PV", "PT-4.PV", "PV-1.OUT"})
+        gateways = [json.loads(row) for row in self.punctual("history", "--kind", "gateways", *reader).splitlines()]
+        self.assertEqual({row["gateway"] for row in gateways if row["state"] == "lost"}, {"GW-1", "GW-2", "GW-3"})
+        self.assertEqual(list(self.scratch.glob("state/clients/*/*.unsent")), [])
 
     def numbering(self) -> dict[str, Any]:
         numbering = json.loads((self.scratch / "state/numbering.json").read_text())

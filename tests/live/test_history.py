@@ -6,9 +6,9 @@ import shutil
 import signal
 import sqlite3
 import subprocess
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 
-from live_plant import DEVICES, GATEWAYS, ServingTest, eventually
+from live_plant import DEVICES, FLOWS, GATEWAYS, ServingTest, eventually
 
 LOOPS = """flow,device,direction,period_ms,deadline_ms,q,loop
 PT-1.PV,PT-1,up,200,500,0.9,PIC-1
@@ -99,51 +99,35 @@ class History(ServingTest):
         eventually(self.readings)
         self.punctual("history")
 
-    def test_the_marks_of_a_controller_that_is_killed_while_cut_off_are_stored_by_the_next(self) -> None:
-        run = self.run_plant()
-        controller = self.start_controller()
-        self.finish(run, interrupt=True)
-        assert controller.stdout
-        # They come in either order.
-        awaited = {"degraded", "lost"}
-        while awaited:
-            awaited.discard(json.loads(controller.stdout.readline()).get("state"))
-        controller.kill()
-        (unsent,) = self.state.glob("clients/*/*.unsent")
-        killed = datetime.now(UTC).isoformat()
-        self.run_plant()
-        self.start_controller()
-        eventually(lambda: not unsent.exists())
-        ask = "history", "--kind", "gateways", "--to", killed
-        eventually(lambda: "lost" in [row["state"] for row in self.attempt(*ask)])
-
-    def keeps_the_mark_of_a_cut_off_controller_that_is_killed_at_once(self) -> bool:
+    def test_the_gateways_write_that_a_controller_was_killed_while_cut_off(self) -> None:
         run = self.run_plant()
         controller = self.start_controller()
         assert controller.stdout
-        # It sleeps while the gateways stop, so that none of them gets the mark.
+        # It sleeps while the gateways stop, so that none of them gets its marks.
         controller.send_signal(signal.SIGSTOP)
         cut = datetime.now(UTC)
         self.finish(run, interrupt=True)
         controller.send_signal(signal.SIGCONT)
-        mark = next(event for event in map(json.loads, controller.stdout) if event.get("state") == "degraded")
+        next(event for event in map(json.loads, controller.stdout) if event.get("state") == "degraded")
         controller.kill()
-        killed = datetime.now(UTC)
-        unsent = list(self.state.glob("clients/*/*.unsent"))
-        run = self.run_plant()
-        successor = self.start_controller()
-        eventually(lambda: not any(file.exists() for file in unsent))
-        ask = "history", mark["flow"], "--kind", "status", "--from", cut.isoformat()
-        eventually(lambda: self.attempt(*ask))
-        states = [row["state"] for row in self.attempt(*ask, "--to", killed.isoformat())]
-        for process in successor, run:
-            self.finish(process, interrupt=True)
-        return "degraded" in states
+        self.run_plant()
+        ask = "history", "--kind", "status", "--from", cut.isoformat()
+        marks = [(flow.split(",")[0], "degraded") for flow in FLOWS.splitlines()[1:]]
+        eventually(lambda: len(self.attempt(*ask)) >= len(marks))
+        rows = self.attempt(*ask)
+        self.assertCountEqual([(row["flow"], row["state"]) for row in rows], marks)
+        for row in rows:
+            self.assertIn("operator, has stopped or is cut off", row["reason"])
+            self.assertLess(abs(datetime.fromisoformat(row["time"]) - cut), timedelta(seconds=2))
+        self.assertEqual(list(self.state.glob("clients/*/*.unsent")), [])
 
-    def test_a_cut_off_controller_that_is_killed_keeps_its_last_mark(self) -> None:
-        # On a busy host, one kill can come too late to prove anything.
-        always = all(self.keeps_the_mark_of_a_cut_off_controller_that_is_killed_at_once() for _ in range(3))
-        self.assertTrue(always)
+    def test_a_short_lived_client_adds_no_row_to_the_gateways_history(self) -> None:
+        self.run_plant()
+        self.finish(self.start_controller(), interrupt=True)
+        for value in "1", "2", "3":
+            self.punctual("send", "PV-1.OUT", value)
+        states = [row["state"] for row in self.attempt("history", "--kind", "gateways")]
+        self.assertEqual(states, ["working"] * len(GATEWAYS))
 
     def test_a_client_that_has_served_another_plant_is_no_witness_against_this_one(self) -> None:
         bench = self.start("run", self.plant, "--state", self.scratch / "bench")

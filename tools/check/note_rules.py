@@ -44,6 +44,20 @@ def status_writing(record: Record, life: Life) -> list[Span]:
                         for name in record.flows for gained, lost in tenures(life, name))
 
 
+def promises_throughout(record: Record, life: Life, name: str, row: Row) -> bool:
+    until = record.awake_by(life.seat, row.latest + audit.TELLING)
+    return (life.end > until and life.status_at(name, row.earliest - audit.TELLING)[0] == "admitted"
+            and all(fields[0] == "admitted" for time, fields in life.diary.of("status", name)
+                    if row.earliest - audit.TELLING < time <= until))
+
+
+def check_silence(record: Record, name: str, row: Row, verdict: Verdict) -> None:
+    """Gateways write that a controller fell silent. No controller may have kept the flow admitted through that time."""
+    verdict.expect("history_wrong", STATES[row.code] == "degraded"
+                   and not any(promises_throughout(record, life, name, row) for life in record.lives),
+                   f"{name}: history says that its controller fell silent at {row.earliest} us, and it did not")
+
+
 def check_statuses(record: Record, name: str, writing: list[list[Span]], verdict: Verdict) -> None:
     def tells(row: Row, time: int, fields: list[str]) -> bool:
         return (STATES[row.code], row.text) == (fields[0], fields[2]) and abs(row.earliest - time) < audit.TELLING
@@ -56,8 +70,11 @@ def check_statuses(record: Record, name: str, writing: list[list[Span]], verdict
                 verdict.expect("history_status", any(tells(row, time, fields) for row in rows),
                                f"{name}: {fields[0]} ({fields[1]}) at {time} us at {life.seat} is not kept")
     told = record.told("status", name)
-    # A Modbus server that takes writes adds marks of its own, which no client sees.
-    for row in [] if record.plan.written_flow else rows:
+    for row in rows:
+        if row.latest > row.earliest:
+            check_silence(record, name, row, verdict)
+    # A Modbus server that takes writes adds marks of its own while no controller runs, which no client sees.
+    for row in [] if record.plan.written_flow else [row for row in rows if row.latest == row.earliest]:
         # A kill may come between the writing of a row and its callback.
         dying = any(abs(row.earliest - life.end) < audit.TELLING for life in record.lives)
         verdict.expect("history_wrong", dying or any(tells(row, *line) for line in told),

@@ -32,7 +32,8 @@ ModbusBridge::ModbusBridge(net::Loop& loop, const client::Access& access, const 
     : loop_(loop),
       plant_(loop, access,
              {.role = options.allow_writes ? ControllerRole::primary : ControllerRole::observer,
-              .prompt_receipts = true}) {
+              .prompt_receipts = true,
+              .defers_sensors = true}) {
     plant_.connect();
     bank_.emplace(plant_, options, map_file ? layout_in(*map_file, plant_.directory(), options) : nullptr);
     last_values_.emplace(plant_, bank_->image(), options.allow_writes,

@@ -20,10 +20,6 @@ namespace {
 
 /// How late a process without real-time priority may wake on a loaded machine.
 constexpr Duration scheduling_delay = 20ms;
-/// How long a change of state waits for the thread that writes its file. While no gateway answers, no reading waits
-/// behind it.
-constexpr Duration file_patience = 2ms;
-constexpr Duration file_patience_when_cut_off = 100ms;
 constexpr Duration wait_for_others = 1s;
 
 ControllerRole role_of(const Access& access, const ControllerOptions& options) {
@@ -40,7 +36,8 @@ ControllerConfig config_for(const Access& access, const ControllerOptions& optio
             .clock = options.clock->fresh(),
             .refuses_beyond_limits = true,
             .prompt_receipts = options.prompt_receipts,
-            .sends_openings = options.sends_openings};
+            .sends_openings = options.sends_openings,
+            .defers_sensors = options.defers_sensors};
 }
 
 std::string handshake_refusal(const host::LinkWire& wire) {
@@ -70,15 +67,12 @@ struct ControllerClient::Parts final : ControlListener {
                   waker.enter([this, today = net::utc_now()](Instant now) { controller.set_time_of_day(now, today); });
               }),
           seen_file(access),
-          unsent_file(access, !observer),
+          unsent_files(access, !observer),
           keeping(loop, 1s, [this] {
               seen_file.keep(controller.stores_seen());
-              unsent_file.keep(controller.unconfirmed_changes());
+              if (controller.has_stored_unsent()) unsent_files.remove();
           }) {
-        controller.recall(seen_file.last(), unsent_file.take_over());
-        controller.save_changes_with([this](const std::vector<HistoryRow>& changes, bool is_cut_off) {
-            unsent_file.add(changes, is_cut_off ? file_patience_when_cut_off : file_patience);
-        });
+        controller.recall(seen_file.last(), unsent_files.rows());
         wire.serve(controller);
         controller.subscribe(*this);
         dialer.start();
@@ -86,10 +80,7 @@ struct ControllerClient::Parts final : ControlListener {
         waker.settle();
     }
 
-    ~Parts() override {
-        seen_file.finish(controller.stores_seen());
-        unsent_file.finish(controller.unconfirmed_changes());
-    }
+    ~Parts() override { seen_file.finish(controller.stores_seen()); }
 
     void on_directory(const Directory& directory) override { dialer.follow(directory); }
 
@@ -129,7 +120,7 @@ struct ControllerClient::Parts final : ControlListener {
     net::Ticker handshakes;
     net::Ticker time_of_day;
     SeenFile seen_file;
-    UnsentFile unsent_file;
+    UnsentFiles unsent_files;
     net::Ticker keeping;
 };
 

@@ -17,7 +17,8 @@ struct ControllerOptions {
     DropSink* drops = nullptr;
     bool mirror = false;  ///< An observer shows the controller's states of sensors, instead of judging them itself.
     bool prompt_receipts = false;  ///< As in `ControllerConfig`.
-    bool sends_openings = false;   ///< Likewise.
+    bool sends_openings = false;   ///< As in `ControllerConfig`.
+    bool defers_sensors = false;   ///< As in `ControllerConfig`.
 };
 
 /// A controller of a live plant. It keeps a link to every gateway, and works while `loop` runs.

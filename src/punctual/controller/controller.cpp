@@ -78,14 +78,10 @@ bool Controller::ask_last_arrivals(Address gateway, wire::OnLastArrivals answer)
 
 wire::StoresSeen Controller::stores_seen() const { return logic_->around.gateways.witness().seen(); }
 
-std::vector<HistoryRow> Controller::unconfirmed_changes() const { return logic_->around.notes.unconfirmed_changes(); }
+bool Controller::has_stored_unsent() const { return logic_->around.notes.has_stored_recalled(); }
 
-void Controller::save_changes_with(std::function<void(const std::vector<HistoryRow>&, bool)> saver) {
-    logic_->around.notes.set_saver(std::move(saver));
-}
-
-void Controller::recall(wire::StoresSeen earlier, const std::vector<HistoryRow>& unconfirmed) {
-    logic_->around.notes.recall(unconfirmed);
+void Controller::recall(wire::StoresSeen earlier, const std::vector<HistoryRow>& unsent) {
+    logic_->around.notes.recall(unsent);
     logic_->around.gateways.witness() = control::StoreWitness(std::move(earlier));
 }
 

@@ -38,6 +38,9 @@ struct ControllerConfig {
     /// A valve that is taken is sent an opening, and is `reachable` only once it has written its fence, or after 1.5 s.
     /// Otherwise the first command waits for the flash, and a slow one costs it.
     bool sends_openings = false;
+    /// It writes a sensor's changes of status to the history only while no other controller does. That suits a bridge,
+    /// which opens every sensor whether or not its own client uses it.
+    bool defers_sensors = false;
 };
 
 /// The one place that removes duplicates, orders, checks deadlines and decides status. It does no I/O.
@@ -90,11 +93,10 @@ public:
     /// What it knows of the gateways' stores. Keep that where it outlasts the process, and give it to the next run
     /// before any link comes up.
     [[nodiscard]] wire::StoresSeen stores_seen() const;
-    /// Likewise, the changes of state that no gateway has confirmed.
-    [[nodiscard]] std::vector<HistoryRow> unconfirmed_changes() const;
-    /// It is given new changes of state before any listener is, and must not call the controller.
-    void save_changes_with(std::function<void(const std::vector<HistoryRow>&, bool is_cut_off)> saver);
-    void recall(wire::StoresSeen earlier, const std::vector<HistoryRow>& unconfirmed = {});
+    /// `unsent` are rows that a controller of an earlier release has left in its folder. A drill is not sent them.
+    void recall(wire::StoresSeen earlier, const std::vector<HistoryRow>& unsent = {});
+    /// Whether the gateways have confirmed all of those rows.
+    [[nodiscard]] bool has_stored_unsent() const;
     /// Why certificates keep the driver from linking to any gateway; empty if they don't. It goes into the reasons.
     void set_handshake_refusal(std::string why);
     /// Why `propose` would leave this flow's <D, q> as it is. Empty if it would not.

@@ -78,6 +78,7 @@ Controller::Logic::Logic(Instant now, const ControllerConfig& config, const Dire
       flows(around),
       history(around.gateways, directory),
       next_beat_(now + beat_period) {
+    list_deferred_flows();
     flows.set_directory(directory);
     around.gateway_states.set_directory(now, directory);
     if (config.mirror && around.observer()) mirror_.emplace(now);
@@ -285,11 +286,23 @@ void Controller::Logic::handle(GatewayLink& from, const wire::DirectoryUpdate& u
     from.other_lists_since = around.now;
 }
 
+void Controller::Logic::handle(GatewayLink& from, const wire::GatewayStates& stored) {
+    gateway_rows_.on_stored(from.gateway, stored);
+}
+
+void Controller::Logic::list_deferred_flows() {
+    if (!around.config.defers_sensors) return;
+    for (const FlowEntry& entry : directory.flows) {
+        if (entry.spec.direction == Direction::up) around.deferred.add(number(entry.spec.id));
+    }
+}
+
 void Controller::Logic::put_in_force(Directory next) {
     inherit(next, directory);
     settle_proposal(next);
     directory = std::move(next);
     around.gateways.on_directory(directory);
+    list_deferred_flows();
     flows.set_directory(directory);
     if (mirror_) mirror_->set_directory(directory);
     around.gateway_states.set_directory(around.now, directory);
@@ -459,9 +472,11 @@ void Controller::Logic::watch_gateways() {
             row.serial = last + 1;
             around.notes.follow(row.serial);
         }
-        around.note(std::move(row));
+        gateway_rows_.add(around.now, std::move(row));
         around.notices.emplace_back(std::move(change));
     }
+    for (HistoryRow& row : gateway_rows_.take(around.now, around.gateways.quorum().voters().size()))
+        around.note(std::move(row));
     const bool returned = around.outages.beat(around.now, around.gateway_states);
     if (!returned && around.now < next_culprit_review_) return;
     next_culprit_review_ = around.now + 1s;
@@ -525,7 +540,7 @@ FlowStatus Controller::Logic::status(FlowId id) const {
 }
 
 bool Controller::Logic::speaks_for(FlowId flow) const {
-    return around.keeper || (!around.observer() && around.others.knows_all() && !last_words_.has_keeper(flow));
+    return around.keeps(flow) || (!around.observer() && around.others.knows_all() && !last_words_.has_keeper(flow));
 }
 
 void Controller::Logic::look_for_unwritten_marks() {
@@ -546,10 +561,13 @@ void Controller::Logic::look_for_unwritten_marks() {
 
 void Controller::Logic::take_over_notes() {
     if (around.observer()) return;
-    const Instant heard = std::min(last_words_.review_keepers(around.now, around.others), unwritten_mark_);
+    Instant heard = std::min(last_words_.review_keepers(around.now, around.others), unwritten_mark_);
+    // Until now it could not tell which flows have no keeper. Nobody has written their rows.
+    if (around.others.knows_all() && !std::exchange(knew_all_others_, true) && around.config.defers_sensors)
+        heard = around.started;
     if (!around.notes.has_rows_aside()) return;
     around.notes.take_over(around.time_of_day(around.now), around.time_of_day(heard), [this](const HistoryRow& row) {
-        return around.keeper || (row.kind == RowKind::status && speaks_for(row.flow));
+        return row.kind == RowKind::status ? speaks_for(row.flow) : around.keeper;
     });
 }
 
@@ -560,6 +578,7 @@ void Controller::Logic::list_open_flows() {
         const control::Flow* found = flows.find(entry.spec.id);
         if (found != nullptr && found->is_open()) open.add(number(entry.spec.id));
     }
+    open.remove(around.deferred);
     claims_.set_open(std::move(open));
 }
 

@@ -5,6 +5,7 @@
 #include "punctual/controller/delivery/reading_flow.hpp"
 #include "punctual/controller/flow_table.hpp"
 #include "punctual/controller/history/disk_evidence.hpp"
+#include "punctual/controller/history/gateway_rows.hpp"
 #include "punctual/controller/history/history_reader.hpp"
 #include "punctual/controller/history/last_words.hpp"
 #include "punctual/controller/standby/checkpoint_reader.hpp"
@@ -64,9 +65,11 @@ private:
     void handle(control::GatewayLink& from, const wire::StillSearching& searching);
     void handle(control::GatewayLink& from, const wire::LinkPage& page);
     void handle(control::GatewayLink& from, wire::LastArrivals known);
-    void handle(control::GatewayLink& from, const wire::DirectoryUpdate& sent);
+    void handle(control::GatewayLink& from, const wire::DirectoryUpdate& update);
+    void handle(control::GatewayLink& from, const wire::GatewayStates& stored);
 
     void put_in_force(Directory next);
+    void list_deferred_flows();
     /// Leaves out the pairs that other controllers could not keep. Returns false if it is too soon to tell of some.
     bool check_others_valves(Directory& wanted);
     void send_proposal();
@@ -81,7 +84,7 @@ private:
     void ask_for_statuses();
     /// Returns true if a majority of the gateways has just begun to answer.
     bool watch_majority();
-    /// A standby writes the status of each flow that no keeper has open.
+    /// A standby writes the status of each flow that no keeper has open. So does a keeper that `defers_sensors`.
     [[nodiscard]] bool speaks_for(FlowId flow) const;
     /// A standby with no valve to wait for can't tell whether it has taken its primary's place. So it becomes a keeper
     /// once it has a mark that no keeper has written.
@@ -108,6 +111,7 @@ private:
     control::CheckpointReader reader_{around, flows};
     control::ClaimExchange claims_{around, flows};
     control::LastWords last_words_;
+    control::GatewayRows gateway_rows_;
     Instant list_open_at_ = Instant::min();
     std::ptrdiff_t answering_ = 0;  ///< Gateways, at the last beat.
     std::ptrdiff_t answering_while_listening_ = 0;
@@ -115,6 +119,7 @@ private:
     Instant pardon_by_ = never;
     Instant majority_since_ = never;  ///< Since when one has answered at every beat.
     bool has_been_away_ = false;
+    bool knew_all_others_ = false;    ///< At the last `take_over_notes`.
     Instant unwritten_mark_ = never;  ///< When the first of those began.
     Instant reviewed_takeover_ = control::long_ago;
     Instant next_gateway_review_ = never;

@@ -102,8 +102,15 @@ struct Surroundings {
     Instant last_receipt = never;
     std::string handshake_refusal{};  ///< See `Controller::set_handshake_refusal`.
 
+    NumberSet deferred{};  ///< The sensors, if the config `defers_sensors`.
+
+    /// Whether this controller writes the flow's changes of status, whatever other controllers do.
+    [[nodiscard]] bool keeps(FlowId flow) const { return keeper && !deferred.contains(number(flow)); }
     /// Only the keeper writes to the history, but this controller may be about to become it.
-    void note(wire::HistoryRow row) { keeper ? notes.add(std::move(row)) : notes.set_aside(std::move(row)); }
+    void note(wire::HistoryRow row) {
+        const bool is_own = row.kind == wire::RowKind::status ? keeps(row.flow) : keeper;
+        is_own ? notes.add(std::move(row)) : notes.set_aside(std::move(row));
+    }
     /// Why the gateways turn this controller away, if they do.
     [[nodiscard]] std::string refusal() const {
         const std::optional<Address> gateway = gateways.refuser(now);

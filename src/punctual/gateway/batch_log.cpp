@@ -58,7 +58,8 @@ BatchLog::BatchLog(Store& store, const Retention& retention, GatewayCounters& co
       counters_(counters),
       on_synced_(std::move(on_synced)),
       expiry_(retention, contents.notes, trim_.notes),
-      misdating_(contents.notes, next_notes_) {
+      misdating_(contents.notes, next_notes_),
+      last_changes_(contents.notes, next_notes_) {
     found = std::move(contents.notes);
     witness_at_start_ = std::move(contents.witness);
     note_syncs_ = find_note<std::uint64_t>(found, note_syncs_note).value_or(0);
@@ -154,7 +155,7 @@ void BatchLog::append(const wire::Batch& batch, Source source) {
     const std::optional<UtcTime> date = date_of(batch);
     if (!date) {
         misdating_.on_controllers_rows(batch.times);
-        misdating_.on_changes(batch);
+        last_changes_.on_batch(batch);
     }
     add_to(next_, batch, date.value_or(today_.value_or(batch.times.to)), expiry_.age_clock(), source);
 }

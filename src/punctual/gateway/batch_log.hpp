@@ -8,6 +8,7 @@
 #include "punctual/gateway/config.hpp"
 #include "punctual/gateway/counters.hpp"
 #include "punctual/gateway/expiry.hpp"
+#include "punctual/gateway/last_changes.hpp"
 #include "punctual/gateway/misdating.hpp"
 #include "punctual/gateway/segment_index.hpp"
 #include "punctual/gateway/stored_format.hpp"
@@ -106,6 +107,7 @@ public:
     [[nodiscard]] bool ended_torn() const { return ended_torn_; }
     [[nodiscard]] const Expiry& expiry() const { return expiry_; }
     [[nodiscard]] const Misdating& misdating() const { return misdating_; }
+    [[nodiscard]] const LastChanges& last_changes() const { return last_changes_; }
     /// Whether rows of this time may have been trimmed.
     [[nodiscard]] bool is_past_retention(UtcTime time) const { return expiry_.is_past(expiry_.trimmed(), time); }
     [[nodiscard]] bool is_crowded() const { return !store_.has_room_to_spare(); }
@@ -192,6 +194,7 @@ private:
     Buffer next_witness_;
     std::uint64_t note_syncs_ = 0;
     Misdating misdating_;
+    LastChanges last_changes_;
     /// Each becomes a segment of its own, so that it is trimmed by its own date. They take turns with live batches.
     std::deque<Entry> old_pages_;
     bool writing_old_page_ = false;

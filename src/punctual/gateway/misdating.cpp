@@ -6,7 +6,6 @@ namespace punctual {
 namespace {
 
 constexpr const char* misdated_note = "misdated";
-constexpr const char* last_change_note = "last-change";
 // A doubt begins 2 s early, which covers less.
 constexpr Duration least_doubted_step = 1s;
 constexpr Duration most{codec::max_ticks};
@@ -14,9 +13,7 @@ constexpr Duration most{codec::max_ticks};
 }  // namespace
 
 Misdating::Misdating(const Notes& found, Notes& changes)
-    : changes_(changes),
-      known_(find_note<wire::Misdated>(found, misdated_note).value_or(wire::Misdated{})),
-      last_change_(find_note<Serial>(found, last_change_note).value_or(0)) {}
+    : changes_(changes), known_(find_note<wire::Misdated>(found, misdated_note).value_or(wire::Misdated{})) {}
 
 void Misdating::tick(Instant now, UtcTime utc, std::optional<Duration> error) {
     if (!error) return;
@@ -33,16 +30,6 @@ void Misdating::on_controllers_rows(const wire::TimeSpan& times) {
     const Duration ahead = times.to - last_->utc;
     // It is rounded up, so that a clock that creeps is not noted at every row.
     if (ahead > std::max(known_.ahead, least_doubted_step + last_->error)) add({.ahead = ahead + least_doubted_step});
-}
-
-void Misdating::on_changes(const wire::Batch& batch) {
-    const Serial before = last_change_;
-    for_each_row(batch, [&](const BatchRow& row) {
-        const bool is_change = row.kind == wire::RowKind::status || row.kind == wire::RowKind::gateway;
-        // A serial that is no date would leave no room after it.
-        if (is_change && row.serial <= Serial{codec::max_ticks}) last_change_ = std::max(last_change_, row.serial);
-    });
-    if (last_change_ != before) changes_[last_change_note] = to_note(last_change_);
 }
 
 void Misdating::add(const wire::Misdated& news) {

@@ -10,7 +10,7 @@ namespace punctual {
 /// time, and the rows that it concerns may be dated that far outside it.
 class Misdating {
 public:
-    /// It reads its note from `found`, and puts its changes into `changes`, which must outlive it.
+    /// Reads its note from `found`, and puts its changes into `changes`, which must outlive this object.
     Misdating(const Notes& found, Notes& changes);
 
     /// Notes a step of the plant's time of day.
@@ -18,12 +18,8 @@ public:
     /// Notes how far a live batch of a controller's rows is ahead of that time.
     void on_controllers_rows(const wire::TimeSpan& times);
     void add(const wire::Misdated& news);
-    /// Notes the serials of the changes of state in a live batch.
-    void on_changes(const wire::Batch& batch);
 
     [[nodiscard]] const wire::Misdated& known() const { return known_; }
-    /// As in `wire::Pulse`.
-    [[nodiscard]] Serial last_change() const { return last_change_; }
     /// The span of the gateways' time in which rows that are dated in `asked` may have been stored.
     [[nodiscard]] wire::TimeSpan stored_in(const wire::TimeSpan& asked, wire::RowKind kind) const;
 
@@ -36,7 +32,6 @@ private:
 
     Notes& changes_;
     wire::Misdated known_;
-    Serial last_change_;
     std::optional<Tick> last_;
 };
 

@@ -22,6 +22,7 @@
 #include "punctual/gateway/revocations.hpp"
 #include "punctual/gateway/scrubber.hpp"
 #include "punctual/gateway/serving.hpp"
+#include "punctual/gateway/silent_controllers.hpp"
 #include "punctual/gateway/wired_side.hpp"
 
 namespace punctual {
@@ -76,6 +77,7 @@ struct WiredSide::Parts {
     Kinship kinship{directory.directory(), notes_at_start, log, ring};
     BootKeeper boots;
     PlantClock clock;
+    SilentControllers silent_controllers;
     StoreTracker stores;
     Replicator replicator;
     ArrivalMemory last_arrivals;

@@ -38,6 +38,7 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
       clock(now, ports.wall_clock, config.clock_ppm,
             find_note<std::vector<wire::DateStep>>(notes_at_start, PlantClock::steps_note)
                 .value_or(std::vector<wire::DateStep>{})),
+      silent_controllers(now, notes_at_start, log, ring, clock),
       stores(now, config, directory.directory(), notes_at_start, {log, ring, clock}),
       replicator(config, log, ring, to_peers, clock, ports.drops, counters, std::bind_front(&Parts::on_safe, this)),
       last_arrivals(now, directory.directory()),
@@ -125,6 +126,8 @@ void WiredSide::Parts::tick(Instant now) {
         if (const FlowSpec* flow = directory.find(arrival.flow)) clients.add(now, sign_of_life(arrival, *flow));
     }
     const std::string not_ready = obstacle(now);
+    if (const auto rows = silent_controllers.tick(now, why_not_ready(now, log, ring).empty()); !rows.empty())
+        replicator.add(now, rows, std::nullopt);
     for (const Clients::Client& client : clients.all()) {
         send_pulse(now, client, not_ready);
         grants.set_silence(client.link, now - client.heard_at);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -157,6 +158,20 @@ struct WrittenStatus {
     static auto fields(auto& self) { return std::tie(self.flow, self.serial, self.state); }
 };
 
+/// The last state of each gateway that a disk has a row of. It answers a controller's `Hello`.
+struct GatewayStates {
+    std::vector<WrittenStatus> rows;  ///< With a gateway's address for their flow.
+
+    /// Returns false if it has that gateway's state of a later time.
+    bool add(const WrittenStatus& row) {
+        const auto known = std::ranges::find(rows, row.flow, &WrittenStatus::flow);
+        if (known != rows.end() && known->serial >= row.serial) return false;
+        (known != rows.end() ? *known : rows.emplace_back()) = row;
+        return true;
+    }
+    static auto fields(auto& self) { return std::tie(self.rows); }
+};
+
 /// Sent ten times a second. A gateway passes it to its other controllers and keeps nothing.
 struct Claims {
     std::string controller;
@@ -288,7 +303,8 @@ struct HistoryRow {
     RowKind kind = RowKind::arrival;
     /// An arrival's or command's own. For a change of status, a number that grows with each one.
     Serial serial = 0;
-    /// When it was sampled, issued or changed: between this and `uncertainty` later.
+    /// When it was sampled, issued or changed: between this and `uncertainty` later. A change of status has an
+    /// uncertainty only if gateways wrote it, for a controller that fell silent.
     UtcTime at;
     Duration uncertainty{};
     Payload payload;
@@ -364,9 +380,9 @@ struct DirectoryUpdate {
 using ToGateway = std::variant<Hello, ClockBeat, Command, Claims, Checkpoints, Notes, HistoryRequest, DirectoryUpdate,
                                Grants, Statuses, CheckpointsKept, CheckpointsWithheld, CheckpointsWanted, LinksWanted,
                                LastArrivalsWanted, StatusesWanted>;
-using ToController =
-    std::variant<Pulse, Evidence, Claims, Checkpoints, NotesKept, HistoryReply, DirectoryUpdate, StillSearching,
-                 Statuses, CheckpointsKept, Custody, CheckpointsOffered, ClaimsEcho, LinkPage, Fences, LastArrivals>;
+using ToController = std::variant<Pulse, Evidence, Claims, Checkpoints, NotesKept, HistoryReply, DirectoryUpdate,
+                                  StillSearching, Statuses, CheckpointsKept, Custody, CheckpointsOffered, ClaimsEcho,
+                                  LinkPage, Fences, LastArrivals, GatewayStates>;
 
 }  // namespace punctual::wire
 

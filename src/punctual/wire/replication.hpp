@@ -36,6 +36,13 @@ struct HeardController {
     static auto fields(auto& self) { return std::tie(self.instance, self.claims); }
 };
 
+/// For how long a gateway has not heard a controller: see `SilentControllers`.
+struct ControllerSilence {
+    std::uint64_t controller = 0;  ///< As in its `Hello`.
+    Duration silent_for{};
+    static auto fields(auto& self) { return std::tie(self.controller, self.silent_for); }
+};
+
 /// Names the sender's directory. Whichever end has the higher one sends it.
 struct DirectoryStamp {
     std::uint64_t version = 0;
@@ -63,9 +70,10 @@ struct Pong {
     bool lacks_radios = false;
     std::vector<TimeSpan> former_dates;  ///< What the time would be now, but for its own last few seconds' steps.
     bool unenrolled = false;
+    std::vector<ControllerSilence> silences;
     static auto fields(auto& self) {
         return std::tie(self.ping_sent_at, self.utc, self.disk, self.controllers, self.crowded, self.running_for,
-                        self.lacks_radios, self.former_dates, self.unenrolled);
+                        self.lacks_radios, self.former_dates, self.unenrolled, self.silences);
     }
 };
 

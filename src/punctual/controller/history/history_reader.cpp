@@ -57,6 +57,18 @@ std::vector<HistoryRow> commands_among(std::vector<HistoryRow> rows, const Histo
     return rows;
 }
 
+/// Each gateway writes that a controller has fallen silent, for every flow that it had ever admitted. That is news only
+/// once, and only for a flow that was admitted until then.
+void drop_needless_silences(std::vector<HistoryRow>& changes) {
+    std::vector<HistoryRow> kept;
+    for (HistoryRow& row : changes) {
+        const bool is_silence = row.uncertainty > 0us;
+        if (!is_silence || kept.empty() || kept.back().code == number(FlowState::admitted))
+            kept.push_back(std::move(row));
+    }
+    changes = std::move(kept);
+}
+
 }  // namespace
 
 void HistoryReader::start(Instant now, const HistoryQuery& query, std::function<void(History)> done) {
@@ -212,6 +224,7 @@ void HistoryReader::end_page(Instant now, Job job) {
 }
 
 void HistoryReader::finish(Job job) {
+    if (job.query.kind == RowKind::status) drop_needless_silences(job.answer.rows);
     finished_.emplace_back(
         [done = std::move(job.done), answer = std::move(job.answer)]() mutable { done(std::move(answer)); });
 }

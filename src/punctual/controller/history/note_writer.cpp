@@ -68,14 +68,12 @@ void NoteWriter::follow_gateways(Instant now, const GatewayLinks& gateways) {
         }
     }
     for (auto& [what, span] : dropped_) span = {span.from + step, span.to + step};
-    if (saver_) unsaved_.assign(changes_.begin(), changes_.end());
 }
 
 void NoteWriter::add(wire::HistoryRow row) {
     if (row.kind == wire::RowKind::status) last_statuses_[row.flow] = row.serial;
     auto& commands = row.code == number(CommandOutcome::not_sent) ? unsent_commands_ : commands_;
     auto& rows = row.kind == wire::RowKind::command ? commands : changes_;
-    if (saver_ && has_gateways_time_ && &rows == &changes_ && unsaved_.size() < capacity) unsaved_.push_back(row);
     rows.push_back(std::move(row));
     if (waiting() > capacity) drop_one();
 }
@@ -107,23 +105,18 @@ wire::Notes NoteWriter::fill_batch() {
     return batch;
 }
 
-std::vector<wire::HistoryRow> NoteWriter::unconfirmed_changes() const {
-    std::vector<wire::HistoryRow> rows(recalled_.begin(), recalled_.end());
-    if (!is_real_plant_) return rows;
-    const auto is_change = [](const wire::HistoryRow& row) { return row.kind != wire::RowKind::command; };
-    for (const Sent& batch : sent_) std::ranges::copy_if(batch.notes.rows, std::back_inserter(rows), is_change);
-    if (has_gateways_time_) rows.insert(rows.end(), changes_.begin(), changes_.end());
-    return rows;
+bool NoteWriter::has_stored_recalled() const {
+    return recalled_.empty() && std::ranges::none_of(sent_, &Sent::is_recalled);
 }
 
 void NoteWriter::recall(const std::vector<wire::HistoryRow>& changes) {
     recalled_.insert(recalled_.end(), changes.begin(), changes.end());
 }
 
-void NoteWriter::follow_witness(GatewayLinks& gateways) {
-    is_real_plant_ = gateways.witness().knows_real_plant();
-    while (is_real_plant_ && !recalled_.empty())
-        fill(sent_.emplace_back(Sent{.notes = {++last_batch_}, .is_early = true}).notes, recalled_);
+void NoteWriter::send_recalled(GatewayLinks& gateways) {
+    while (!recalled_.empty() && gateways.witness().knows_real_plant())
+        fill(sent_.emplace_back(Sent{.notes = {++last_batch_}, .is_early = true, .is_recalled = true}).notes,
+             recalled_);
 }
 
 Serial NoteWriter::last_status(FlowId flow) const {
@@ -176,7 +169,7 @@ void NoteWriter::send(Instant now, GatewayLinks& gateways, LinkId link, Sent& ba
 }
 
 void NoteWriter::flush(Instant now, GatewayLinks& gateways) {
-    follow_witness(gateways);
+    send_recalled(gateways);
     sent_early_.clear();
     for (Sent& batch : sent_) {
         if (now < batch.retry_at && (!batch.to || is_prompt(now, gateways, *batch.to))) continue;
@@ -197,10 +190,6 @@ void NoteWriter::send_changes(Instant now, GatewayLinks& gateways) {
         list_statuses(batch.notes.rows, sent_early_);
         send(now, gateways, *link, batch);
     }
-    follow_witness(gateways);
-    if (unsaved_.empty() || !is_real_plant_) return;
-    const auto prompt = [now](const GatewayLink& gateway) { return gateway.prompt(now); };
-    saver_(std::exchange(unsaved_, {}), std::ranges::none_of(gateways.all(), prompt));
 }
 
 void NoteWriter::on_kept(const wire::NotesKept& kept) {

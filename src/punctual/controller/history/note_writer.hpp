@@ -16,10 +16,6 @@ public:
     /// commands, and changes of state last. Rows of the kind `dropped` tell later queries of that.
     static constexpr std::size_t capacity = 250'000;
 
-    using Saver = std::function<void(const std::vector<wire::HistoryRow>& changes, bool is_cut_off)>;
-
-    /// `send_changes` gives it each change of state once.
-    void set_saver(Saver saver) { saver_ = std::move(saver); }
     /// The date for a row of that instant. It is by the gateways' time of day, and by `own_offset` from the monotonic
     /// clock until one has given that. The rows that wait are then dated again.
     UtcTime date(Instant at, Duration own_offset, Instant now, const GatewayLinks& gateways);
@@ -45,11 +41,9 @@ public:
     void on_kept(const wire::NotesKept& kept);
     /// The changes of status that are unanswered, or were sent since the last `flush`, or go with the next.
     [[nodiscard]] std::vector<wire::WrittenStatus> statuses_on_their_way() const;
-    /// The changes of state that wait or are unanswered. Of this run's, none until they have the gateways'
-    /// dates, and none of a drill.
-    [[nodiscard]] std::vector<wire::HistoryRow> unconfirmed_changes() const;
-    /// Takes on those of an earlier run. A drill is not sent them.
+    /// See `Controller::recall`.
     void recall(const std::vector<wire::HistoryRow>& changes);
+    [[nodiscard]] bool has_stored_recalled() const;
     /// The serial of the flow's last change of status that was added, or 0.
     [[nodiscard]] Serial last_status(FlowId flow) const;
     [[nodiscard]] bool idle() const { return waiting() == 0 && dropped_.empty() && sent_.empty(); }
@@ -57,7 +51,8 @@ public:
 private:
     struct Sent {
         wire::Notes notes;
-        bool is_early = false;     ///< It has only changes.
+        bool is_early = false;  ///< It has only changes.
+        bool is_recalled = false;
         std::optional<LinkId> to;  ///< If that gateway was prompt then.
         Instant retry_at = long_ago;
     };
@@ -67,7 +62,7 @@ private:
     std::optional<LinkId> choose(Instant now, GatewayLinks& gateways);
     static void send(Instant now, GatewayLinks& gateways, LinkId link, Sent& batch);
     void follow_gateways(Instant now, const GatewayLinks& gateways);
-    void follow_witness(GatewayLinks& gateways);
+    void send_recalled(GatewayLinks& gateways);
     void drop_one();
     wire::Notes fill_batch();
     [[nodiscard]] std::size_t waiting() const { return changes_.size() + commands_.size() + unsent_commands_.size(); }
@@ -75,12 +70,9 @@ private:
     Duration offset_{};  ///< The rows' time of day less the monotonic clock.
     Serial last_change_ = 0;
     bool is_ending_ = false;
-    bool is_real_plant_ = false;
     std::deque<wire::HistoryRow> recalled_;
     bool has_new_aside_ = false;
     bool has_gateways_time_ = false;
-    Saver saver_;
-    std::vector<wire::HistoryRow> unsaved_;
     std::deque<wire::HistoryRow> changes_;
     std::deque<wire::HistoryRow> commands_;
     std::deque<wire::HistoryRow> unsent_commands_;

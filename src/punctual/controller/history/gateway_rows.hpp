@@ -1,0 +1,28 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "punctual/wire/control.hpp"
+
+namespace punctual::control {
+
+/// Lets only changes into the gateways' history. The state in which a controller first finds a gateway is a change only
+/// if history's last row has another, so that row waits until the gateways have said what they have.
+class GatewayRows {
+public:
+    void on_stored(Address from, const wire::GatewayStates& states);
+    /// Takes the row of a gateway's new state.
+    void add(Instant now, wire::HistoryRow row);
+    /// Gives the rows to write now, in a plant of that many gateways.
+    std::vector<wire::HistoryRow> take(Instant now, std::size_t gateways);
+
+private:
+    wire::GatewayStates stored_;
+    std::set<Address> answered_;
+    std::set<FlowId> seen_;  ///< The gateways that have had their first row.
+    std::vector<wire::HistoryRow> waiting_;
+    Instant waiting_since_;
+};
+
+}  // namespace punctual::control

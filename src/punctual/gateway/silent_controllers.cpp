@@ -1,0 +1,188 @@
+#include "punctual/gateway/silent_controllers.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+
+#include "punctual/core/status_timing.hpp"
+
+namespace punctual {
+namespace {
+
+constexpr const char* controllers_note = "controllers";
+/// While a controller with flows is heard, the note is written this often. Each time may cost a sync.
+constexpr Duration note_period = 1s;
+/// A controller beats ten times a second, so after this it may have gone.
+constexpr Duration usual_silence = 500ms;
+/// By then a controller that has heard no answers has marked its flows, even if it is slow to wake.
+constexpr Duration sure_silence = timing::notice + 500ms;
+/// Long enough for every gateway in reach to have written a controller's rows.
+constexpr Duration time_to_settle = 3 * timing::notice;
+
+struct SavedController {
+    std::uint64_t instance = 0;
+    std::string name;
+    NumberSet flows;
+    UtcTime heard_by;
+    static auto fields(auto& self) { return std::tie(self.instance, self.name, self.flows, self.heard_by); }
+};
+
+/// Keeps a controller's `flows` up to date, and returns true if they have changed.
+bool note_state(NumberSet& flows, FlowId flow, FlowState state) {
+    const bool had = flows.contains(number(flow));
+    if (!had && state == FlowState::admitted) flows.add(number(flow));
+    if (had && state == FlowState::closed) {
+        NumberSet closed;
+        closed.add(number(flow));
+        flows.remove(closed);
+    }
+    return flows.contains(number(flow)) != had;
+}
+
+}  // namespace
+
+SilentControllers::SilentControllers(Instant now, const Notes& notes, BatchLog& log, Ring& ring,
+                                     const PlantClock& clock)
+    : log_(log), ring_(ring), clock_(clock), started_at_(now) {
+    auto saved = find_note<std::vector<SavedController>>(notes, controllers_note);
+    for (auto& [instance, name, flows, heard_by] : saved.value_or(std::vector<SavedController>{})) {
+        if (flows.well_formed()) known_[instance] = {std::move(name), std::move(flows), now, heard_by, true};
+    }
+}
+
+void SilentControllers::on_message(Instant now, const wire::Hello& controller, const wire::ToGateway& message) {
+    const auto [place, is_new] = known_.try_emplace(controller.controller);
+    Known& known = place->second;
+    if (is_new) known.name = controller.name;
+    known.heard_at = now;
+    known.saved_date.reset();
+    known.keep_until = now + time_to_settle;
+    bool has_changed = false;
+    if (const auto* grants = std::get_if<wire::Grants>(&message)) {
+        for (const Grant& grant : grants->grants) has_changed |= note_state(known.flows, grant.flow, grant.state);
+    } else if (const auto* notes = std::get_if<wire::Notes>(&message)) {
+        // A change's row leaves the controller at once, and its grant only at the next beat.
+        for (const wire::HistoryRow& row : notes->rows) {
+            if (row.kind == wire::RowKind::status)
+                has_changed |= note_state(known.flows, row.flow, static_cast<FlowState>(row.code));
+        }
+    }
+    // The note then shares a sync with the row that says `admitted`.
+    if (has_changed) save(now);
+    if (!known.flows.empty()) save_at_ = std::min(save_at_, saved_at_ + note_period - beat_period);
+}
+
+std::vector<wire::ControllerSilence> SilentControllers::silences(Instant now) const {
+    std::vector<wire::ControllerSilence> silences;
+    silences.reserve(known_.size());
+    for (const auto& [instance, known] : known_) silences.push_back({instance, now - known.heard_at});
+    return silences;
+}
+
+std::vector<wire::HistoryRow> SilentControllers::tick(Instant now, bool can_store) {
+    std::erase_if(known_, [&](const auto& each) { return each.second.flows.empty() && now >= each.second.keep_until; });
+    // The plant's time of day may be found wrong once the peers' clocks have been heard.
+    for (auto& [instance, known] : known_) {
+        if (known.saved_date) known.heard_at = std::min(started_at_, now - (clock_.utc(now) - *known.saved_date));
+    }
+    std::vector<wire::HistoryRow> rows;
+    for (auto& [instance, known] : known_) {
+        if (known.flows.empty() || now - known.heard_at < usual_silence) continue;
+        for (const Ring::Member& member : ring_.others()) ring_.take_interest(member.address, now + 2 * beat_period);
+        // After a start, the controllers that run have yet to dial again.
+        if (!rows.empty() || now < std::max(known.heard_at, started_at_) + sure_silence) continue;
+        const Verdict verdict = ask_peers(now, instance, known);
+        if (verdict.is_silent && can_store && !misses_a_controller(now)) {
+            rows = rows_of(now, known, verdict.heard_at);
+        } else if (!verdict.is_settled) {
+            continue;
+        }
+        known.flows = {};
+        known.keep_until = now + time_to_settle;
+        save_at_ = now;
+    }
+    if (now >= save_at_) save(now);
+    return rows;
+}
+
+SilentControllers::Verdict SilentControllers::ask_peers(Instant now, std::uint64_t instance, const Known& known) const {
+    Instant heard_at = known.heard_at;
+    Instant asked_at = now;
+    std::set<Address> knowing{ring_.self()};
+    std::set<Address> unknowing;
+    for (const Ring::Member& member : ring_.others()) {
+        if (!member.answers(now)) continue;
+        const auto theirs = std::ranges::find(member.pong.silences, instance, &wire::ControllerSilence::controller);
+        if (theirs == member.pong.silences.end()) {
+            unknowing.insert(member.address);
+            continue;
+        }
+        knowing.insert(member.address);
+        const Instant answered_by = member.pong.ping_sent_at + member.round_trip.value_or(0us);
+        heard_at = std::max(heard_at, answered_by - std::max(theirs->silent_for, 0us));
+        asked_at = std::min(asked_at, member.pong.ping_sent_at);
+    }
+    const auto is_enough = [this](const std::set<Address>& gateways) {
+        return ring_.quorum().meets_every_majority([&](Address gateway) { return gateways.contains(gateway); });
+    };
+    return {heard_at, is_enough(knowing) && asked_at >= heard_at + sure_silence, is_enough(unknowing)};
+}
+
+bool SilentControllers::misses_a_controller(Instant now) const {
+    return std::ranges::any_of(ring_.others(), [&](const Ring::Member& member) {
+        const auto is_missed = [&](const wire::ControllerSilence& theirs) {
+            const auto own = known_.find(theirs.controller);
+            return theirs.silent_for < usual_silence &&
+                   (own == known_.end() || now - own->second.heard_at > sure_silence);
+        };
+        return member.answers(now) && std::ranges::any_of(member.pong.silences, is_missed);
+    });
+}
+
+std::vector<wire::HistoryRow> SilentControllers::rows_of(Instant now, const Known& silent, Instant heard_at) const {
+    // A controller that has outlived this one writes those flows' history, or gets such rows in its turn.
+    NumberSet flows = silent.flows;
+    for (const auto& [instance, other] : known_) {
+        const bool ran_beside_it = !silent.saved_date || other.was_saved;
+        if (ran_beside_it && other.heard_at > silent.heard_at) flows.remove(other.flows);
+    }
+    // A change's serial is its date, and orders it. The margin is for the errors of the controller's own dates.
+    const UtcTime at = clock_.utc(heard_at + beat_period);
+    const auto serial_of = [](UtcTime date) {
+        return static_cast<Serial>(std::max(date.time_since_epoch(), 0us).count());
+    };
+    const Serial last_change = log_.last_changes().serial();
+    const Serial serial = last_change > serial_of(clock_.utc(now) + beat_period) ? last_change + 1 : serial_of(at);
+    const std::string reason = fmt::format(
+        "its controller, {}, has stopped or is cut off from the gateways, and promises nothing: check that machine",
+        silent.name);
+    std::vector<wire::HistoryRow> rows;
+    for (const NumberSet::Run run : flows.runs()) {
+        for (std::uint64_t flow = run.from; flow < run.to; ++flow) {
+            rows.push_back({.flow = static_cast<FlowId>(flow),
+                            .kind = wire::RowKind::status,
+                            .serial = serial,
+                            .at = at,
+                            .uncertainty = timing::notice,
+                            .code = number(FlowState::degraded),
+                            .text = reason});
+        }
+    }
+    return rows;
+}
+
+void SilentControllers::save(Instant now) {
+    std::vector<SavedController> saved;
+    for (const auto& [instance, known] : known_) {
+        // The controller may be heard until the next note is written.
+        const Instant heard_by = known.heard_at + (now - known.heard_at < note_period ? note_period : 0us);
+        if (!known.flows.empty())
+            saved.push_back({instance, known.name, known.flows, known.saved_date.value_or(clock_.utc(heard_by))});
+    }
+    log_.set_passing_note(controllers_note, to_note(saved));
+    saved_at_ = now;
+    save_at_ = never;
+}
+
+}  // namespace punctual

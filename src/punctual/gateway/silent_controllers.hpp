@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+
+#include "punctual/gateway/batch_log.hpp"
+#include "punctual/gateway/plant_clock.hpp"
+#include "punctual/gateway/ring.hpp"
+
+namespace punctual {
+
+/// A controller that is killed or cut off can't write its last marks, and history would go on saying `admitted`. So the
+/// gateways write that it fell silent, for each flow that it has admitted and that no other controller has.
+///
+/// A controller promises only while a majority of the gateways hears it. So once enough gateways to meet every majority
+/// have not heard it for the time of notice, its promises have ended. Gateways tell each other for how long each has
+/// not, and keep that on their disks, in case they stop too. See journal/silent-controllers.md.
+class SilentControllers {
+public:
+    SilentControllers(Instant now, const Notes& notes, BatchLog& log, Ring& ring, const PlantClock& clock);
+
+    /// Call it with every message from a client that commands.
+    void on_message(Instant now, const wire::Hello& controller, const wire::ToGateway& message);
+    /// For `wire::Pong`.
+    [[nodiscard]] std::vector<wire::ControllerSilence> silences(Instant now) const;
+    /// Call it at each beat. Gives the rows of status to store now, of one controller at a time, and none unless the
+    /// gateway `can_store` them.
+    std::vector<wire::HistoryRow> tick(Instant now, bool can_store);
+
+private:
+    struct Known {
+        std::string name;
+        NumberSet flows;  ///< Those that it has admitted at some time, and has not closed since.
+        Instant heard_at;
+        std::optional<UtcTime> saved_date;  ///< When it was last heard, if that was before this start.
+        bool was_saved = false;             ///< It ran before this start.
+        /// A controller without flows is named to the peers until then, so that all who know of it write its rows.
+        Instant keep_until;
+    };
+    /// What the gateways that answer, and this one, know of a controller.
+    struct Verdict {
+        Instant heard_at;         ///< By any of them.
+        bool is_silent = false;   ///< Those that know of it meet every majority, and none has heard it for long enough.
+        bool is_settled = false;  ///< Those that have forgotten it meet every majority, so its rows have been written.
+    };
+
+    [[nodiscard]] Verdict ask_peers(Instant now, std::uint64_t instance, const Known& known) const;
+    /// Whether a peer hears a controller that this gateway does not, and which may have taken any flow over.
+    [[nodiscard]] bool misses_a_controller(Instant now) const;
+    [[nodiscard]] std::vector<wire::HistoryRow> rows_of(Instant now, const Known& silent, Instant heard_at) const;
+    void save(Instant now);
+
+    BatchLog& log_;
+    Ring& ring_;
+    const PlantClock& clock_;
+    Instant started_at_;
+    std::map<std::uint64_t, Known> known_;
+    Instant saved_at_ = Instant::min();
+    Instant save_at_ = never;
+};
+
+}  // namespace punctual

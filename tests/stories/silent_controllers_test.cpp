@@ -1,0 +1,175 @@
+// What history says of a controller that could not write its own last marks.
+#include <gmock/gmock.h>
+
+#include "stories/story.hpp"
+
+namespace punctual {
+namespace {
+
+using swarm::Mishap;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class SilentController : public Story {
+protected:
+    SilentController() {
+        two_gateways();
+        gateway(0, 0);
+        sensor = flow(1, 0, fast_reading);
+        valve = flow(0, 1, command);
+    }
+
+    void kill_controller(Duration at, Duration lasts) {
+        trial.mishaps.push_back({Mishap::Kind::controller_off, at, lasts});
+    }
+    std::vector<HistoryRow> history(const HistoryQuery& query) {
+        std::optional<History> answer;
+        run().simulation().controller().act(
+            [&](ControlPort& port) { port.history(query, [&](History given) { answer = std::move(given); }); });
+        run().simulation().run_for(1s);
+        EXPECT_EQ(answer.value().incomplete, "");
+        return answer.value().rows;
+    }
+    /// The seconds of the run at which the gateways say that the flow's controller fell silent.
+    std::vector<double> silences(FlowId flow, Duration from = 0s, Duration to = 1h) {
+        std::vector<double> times_s;
+        for (const HistoryRow& row : history({flow, RowKind::status, sim::midnight + from, sim::midnight + to})) {
+            if (row.text.find("has stopped or is cut off") == std::string::npos) continue;
+            EXPECT_EQ(row.code, number(FlowState::degraded));
+            times_s.push_back(to_seconds(row.at - sim::midnight));
+        }
+        return times_s;
+    }
+    std::vector<GatewayState> states_of(std::size_t gateway) {
+        std::vector<GatewayState> states;
+        for (const HistoryRow& row : history({static_cast<FlowId>(gateway), RowKind::gateway}))
+            states.push_back(static_cast<GatewayState>(row.code));
+        return states;
+    }
+    static auto between(double from_s, double to_s) { return testing::AllOf(testing::Ge(from_s), testing::Le(to_s)); }
+
+    FlowId sensor;
+    FlowId valve;
+};
+
+TEST_F(SilentController, ThatIsKilledLeavesOneMarkOnEachOfItsFlows) {
+    kill_controller(30s, 10s);
+    begin(60s);
+    run_until(50s);
+    for (const FlowId flow : {sensor, valve}) EXPECT_THAT(silences(flow), ElementsAre(between(29.9, 30.2)));
+    EXPECT_EQ(history({sensor, RowKind::status}).back().code, number(FlowState::admitted));
+    end();
+}
+
+TEST_F(SilentController, ThatIsKilledWhileEveryGatewayIsOffIsMarkedAtTheirNextStart) {
+    happens(30s, 20s, event::PowerOff{{0, 1, 2}});
+    kill_controller(35s, 15s);
+    begin(90s);
+    run_until(80s);
+    for (const FlowId flow : {sensor, valve}) EXPECT_THAT(silences(flow), ElementsAre(between(29.9, 31.2)));
+    end();
+}
+
+TEST_F(SilentController, ThatIsKilledWhileCutOffIsMarkedFromTheCut) {
+    happens(30s, 10s, event::Partition{{{{0, 1, 2}}, {{}, true}}});
+    kill_controller(35s, 10s);
+    begin(60s);
+    run_until(50s);
+    EXPECT_THAT(silences(sensor), ElementsAre(between(29.9, 30.2)));
+    end();
+}
+
+TEST_F(SilentController, IsNotMarkedAgainByAGatewayThatWasOff) {
+    happens(25s, 45s, event::PowerOff{{2}});
+    kill_controller(40s, 10s);
+    begin(100s);
+    run_until(90s);
+    EXPECT_THAT(silences(sensor), ElementsAre(between(39.9, 40.2)));
+    EXPECT_THAT(silences(sensor, 24s, 39s), IsEmpty());
+    EXPECT_THAT(silences(sensor, 45s), IsEmpty());
+    end();
+}
+
+TEST_F(SilentController, IsNotMarkedByAMinorityThatItDoesNotReach) {
+    happens(30s, 20s, event::Partition{{{{0}}, {{1, 2}, true}}});
+    begin(70s);
+    run_until(60s);
+    EXPECT_THAT(silences(sensor, 29s), IsEmpty());
+    end();
+}
+
+TEST_F(SilentController, LeavesNoMarkOnASensorThatItsStandbyHas) {
+    trial.standby = true;
+    kill_controller(30s, 10s);
+    begin(60s);
+    run_until(50s);
+    EXPECT_THAT(silences(sensor), IsEmpty());
+    end();
+}
+
+/// The parameters are the length of a pause in ms, and whether there is a standby.
+class PausedController : public SilentController,
+                         public testing::WithParamInterface<std::tuple<int, bool>>,
+                         public ControlListener {
+protected:
+    void listen() {
+        run().simulation().controller().act([&](ControlPort& port) {
+            port_ = &port;
+            port.subscribe(*this);
+        });
+    }
+    void on_status(const FlowStatus& status) override {
+        if (status.state == FlowState::refused && status.cause == Cause::other_controller) return;
+        const Duration time = run().simulation().now().time_since_epoch() - (port_->now() - status.since);
+        told.emplace_back(status, sim::midnight + time);
+    }
+
+    std::vector<std::pair<FlowStatus, UtcTime>> told;
+
+private:
+    ControlPort* port_ = nullptr;
+};
+INSTANTIATE_TEST_SUITE_P(Pauses, PausedController,
+                         testing::Combine(testing::Values(700, 1500, 2100, 2600, 3000, 9000, 35'000), testing::Bool()));
+
+TEST_P(PausedController, HasEveryChangeThatItToldOfInHistoryWhichEndsOnTheTruth) {
+    const Duration pause = std::get<0>(GetParam()) * 1ms;
+    trial.standby = std::get<1>(GetParam());
+    trial.mishaps.push_back({Mishap::Kind::controller_paused, 30s, pause});
+    happens(29800ms + pause, 3s, event::Obstruct{{device_of(sensor)}, 120});
+    begin(90s + pause);
+    run_until(25s);
+    listen();
+    run_until(60s + pause);
+
+    std::map<FlowId, std::vector<HistoryRow>> rows;
+    for (const FlowId flow : {sensor, valve}) rows[flow] = history({flow, RowKind::status});
+    ASSERT_FALSE(told.empty());
+    for (const auto& change : told) {
+        const auto tells = [&](const HistoryRow& row) {
+            return row.code == number(change.first.state) && row.text == change.first.reason &&
+                   abs(row.at - change.second) < 50ms;
+        };
+        EXPECT_TRUE(std::ranges::any_of(rows[change.first.flow], tells)) << change.first.reason;
+    }
+    EXPECT_EQ(rows[sensor].back().code, number(status(sensor).state));
+    if (!trial.standby) {
+        EXPECT_EQ(rows[valve].back().code, number(status(valve).state));
+    }
+    end();
+}
+
+TEST_F(SilentController, HasASuccessorThatWritesOnlyTheGatewaysChanges) {
+    using enum GatewayState;
+    happens(25s, 10s, event::PowerOff{{2}});
+    kill_controller(30s, 10s);
+    kill_controller(45s, 1s);
+    begin(70s);
+    run_until(60s);
+    EXPECT_THAT(states_of(0), ElementsAre(working));
+    EXPECT_THAT(states_of(2), ElementsAre(working, lost, working));
+    end();
+}
+
+}  // namespace
+}  // namespace punctual
