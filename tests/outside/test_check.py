@@ -202,6 +202,20 @@ class CheckTest(Doctoring):
             self.doctor_rows(kind, flow, lambda rows: [row.rpartition(":")[0] + ":" for row in rows])
         self.assert_caught("history_status", "history_command", "history_wrong")
 
+    def say_that_the_controller_fell_silent(self, time: int) -> None:
+        at = time + Record(PLANT, self.original).zero_unix
+        self.doctor_rows("statuses", READINGS, lambda rows: [*rows, f":2:{at}:{micros(2)}:"])
+
+    def test_history_that_calls_a_controller_silent_while_it_promises(self) -> None:
+        told = Record(PLANT, self.original).told("status", READINGS)
+        self.say_that_the_controller_fell_silent(micros(1) + min(time for time, (state, *_) in told
+                                                                 if state == "admitted"))
+        self.assert_caught("history_wrong")
+
+    def test_history_may_call_a_controller_silent_while_none_promises(self) -> None:
+        self.say_that_the_controller_fell_silent(0)
+        self.assertEqual(judge(PLANT, self.record).broken, {})
+
     def test_history_with_a_command_that_nobody_sent(self) -> None:
         self.doctor_rows("commands", COMMANDS, lambda rows: [*rows, "0123456789:0:0:0:"])
         self.assert_caught("history_wrong")
