@@ -42,7 +42,7 @@ Six testers, all models, wrote none of the code. Three made 30 finds at 726987eb
 | commits | fault runs | messages | broken in the record |
 |---|---|---|---|
 | 726987eb | 18 | 967,362 | Flows pending for up to 43 s, late results and marks, and an earlier controller obeyed |
-| f85e3945 and 03615625 | 10 | 569,374 | 28 results over 50 ms late on stalling cores, and nine status rows missing after one pause of a controller. Neither is traced. Later, 18 pauses of 0.5 to 35 s on a small plant, half of them beside a standby, lost none of 86 changes |
+| f85e3945 and 03615625 | 10 | 569,374 | 28 results over 50 ms late on stalling cores, and nine status rows missing after one pause of a controller. Neither is traced. Later, 18 pauses of 0.5 to 35 s on a small plant, half of them beside a standby, lost none of 86 changes. [Nor did 14 simulated ones](silent-controllers.md) |
 
 In neither was a reading lost, late, repeated or out of order, or a window overdrawn. The hosts were busy.
 

@@ -48,6 +48,15 @@ If they have all been without it for 2.5 s since, its promises ended between T a
 - A controller that comes back from a pause or a cut leaves two marks: the gateways' and its own.
 - A cut-off controller that ends before it is back no longer leaves the exact time and reason of its marks, nor its rows of `lost` gateways. The gateways' row stands in for the marks.
 
+## What its tester found
+
+A model that did not write it ran 11 live scripts, with killed, stopped and paused controllers, standbys, and gateways that were off, restarted, blank or restored. It saw no false mark, no double, and no history that ended on a wrong state.
+It tried no real partition. These remain:
+
+- A primary that wakes from a pause writes its own marks with their true dates, so history has its flows `degraded` for a time in which its standby had them admitted. Rows do not name their controller.
+- Two controllers that start together both write a gateway's first `working`.
+- Only controllers write gateways' states, so one that returns while none runs stays `lost` until the next starts.
+
 ## Two other writers of needless rows
 
 **A Modbus server that takes writes** is a primary with every sensor open, so it wrote its own view of each beside the real controller's. Making it an observer of sensors would leave a plant
