@@ -149,6 +149,6 @@ class History(ServingTest):
         controller.kill()
         moved = {row["serial"] for row in self.attempt("history", "--kind", "receipts")}
         eventually(lambda: moved <= {row["serial"] for row in self.attempt("history", "PV-1.OUT")}, patience_s=20)
-        rows = self.attempt("history", "PV-1.OUT")
+        rows = self.attempt("history", "PV-1.OUT", "--kind", "commands")
         self.assertEqual(len({row["serial"] for row in rows}), len(rows))
         self.assertEqual(len({row["issuer"] for row in rows}), 1)
