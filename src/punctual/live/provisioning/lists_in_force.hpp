@@ -1,5 +1,6 @@
 #pragma once
 
+#include "punctual/core/directory.hpp"
 #include "punctual/live/provisioning/state_folder.hpp"
 
 // A state folder's newest lists may be an edit that was provisioned and never deployed. So it also records the newest
