@@ -33,7 +33,7 @@ protected:
             return error;
         };
     }
-    ~SharedBlocks() override { on_unshare = nullptr; }
+    void TearDown() override { on_unshare = nullptr; }
 
     /// Returns how often it asked to unshare blocks.
     int commit() {
