@@ -14,7 +14,7 @@ constexpr double most_rate = (1 << CrystalReading::rate_bits) - 1;
 constexpr double even_rate = 1 << (CrystalReading::rate_bits - 1);
 /// Doubts go in doublings from here.
 constexpr double least_doubt = 0x1p-20;
-constexpr double most_doublings = (1 << CrystalReading::doubt_bits) - 1;
+constexpr double most_coded_doublings = (1 << CrystalReading::doubt_bits) - 1;
 /// A rate that is older gives way to any, however unsure.
 constexpr Duration rate_life = 60s;
 /// A neighbour gives up its place when it has been silent for this many of the others' beacons.
@@ -27,7 +27,7 @@ CrystalReading read_crystal(Instant first_bit, const ClockEstimate& clock) {
     return {static_cast<std::uint16_t>(low_bits(first_bit.time_since_epoch().count(), CrystalReading::phase_bits)),
             static_cast<std::uint16_t>(
                 std::clamp(std::round((clock.mapping.rate - 1) / rate_step) + even_rate, 0.0, most_rate)),
-            static_cast<std::uint8_t>(std::min(doublings, most_doublings))};
+            static_cast<std::uint8_t>(std::min(doublings, most_coded_doublings))};
 }
 
 void Crystals::on_beacon(Address sender, Instant first_bit, const CrystalReading& reading, bool is_parent) {

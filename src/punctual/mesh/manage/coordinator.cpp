@@ -17,7 +17,7 @@ namespace {
 constexpr Duration review_gap = 50ms;
 constexpr Duration status_gap = review_gap;
 /// Each 50 ms more costs a dead gateway's flows as much. Less would take a host that stalls for dead.
-constexpr Duration longest_silence = 4 * status_gap;
+constexpr Duration longest_peer_silence = 4 * status_gap;
 /// A peer that has stopped in order may be away for the whole silence, and has this long to link again.
 constexpr Duration time_to_link = 100ms;
 /// A gateway that has just started gives its peers this long to link, and to tell it of a plan that is running.
@@ -381,7 +381,7 @@ void Coordinator::on_peer_link(Instant now, Address gateway, bool up) {
 }
 
 void Coordinator::follow_wires(Instant now) {
-    for (const Address gateway : ways_.review(now, view_.lists.gateways, longest_silence)) {
+    for (const Address gateway : ways_.review(now, view_.lists.gateways, longest_peer_silence)) {
         // What was sent by the old way may be lost, as when a link goes down.
         Peer& peer = peers_[gateway];
         peer.has_our_knowledge = false;
@@ -432,7 +432,7 @@ void Coordinator::on_message(Instant now, Address gateway, between_gateways::Mes
 }
 
 bool Coordinator::is_with_us(Instant now, const Peer& peer) const {
-    return acting_ && peer.status.epoch == view_.time.epoch && now < peer.heard_at + longest_silence;
+    return acting_ && peer.status.epoch == view_.time.epoch && now < peer.heard_at + longest_peer_silence;
 }
 
 bool Coordinator::is_planned_for() const {
@@ -450,7 +450,7 @@ void Coordinator::follow_tuning(Instant now) {
 }
 
 void Coordinator::forget_silent_gateways(Instant now) {
-    const auto is_lost = [&](const auto& entry) { return now >= entry.second.second + longest_silence; };
+    const auto is_lost = [&](const auto& entry) { return now >= entry.second.second + longest_peer_silence; };
     // A split takes several at once, but their last words are up to a gap apart. If the first went alone, its standby
     // plan would be put in force for the others, which can't hear that until the split heals.
     for (const auto& lost : ready_at_) {
