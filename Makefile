@@ -1,6 +1,6 @@
 # make build   leaves the program at build/bin/punctual
 # make demo    runs the pilot plant live through a short alarm
-# make test    runs the linters, the sanitizers and the tests
+# make test    runs the linters, the sanitizers and the tests, side by side
 # make figures measures all routers, and rewrites docs/figures.md
 # make package makes a Debian package in build/
 # Each first installs the Debian packages that it needs and that are missing.
@@ -24,13 +24,14 @@ demo: build
 	build/bin/punctual run plants/pilot plants/pilot/scenarios/demo.toml
 
 test: test-packages configure
-	@tools/stages 'test-programs ctest' 'sanitize-programs sanitize lint'
+	@tools/stages 'test-programs ctest' 'sanitize-programs sanitize' lint
 
 lint: test-packages configure
 	$(IDLE) tools/lint
 
+# A test with a gate on many seeds plays only its own here. The ordinary build judges the rate.
 sanitize: sanitize-programs
-	$(CTEST) --test-dir build-sanitize -L "^($$(echo $(SUITES) | tr ' ' '|'))$$" -LE python
+	PUNCTUAL_ONE_SEED=1 $(CTEST) --test-dir build-sanitize -L "^($$(echo $(SUITES) | tr ' ' '|'))$$" -LE python
 
 sanitize-programs: test-packages
 	cmake -G Ninja -B build-sanitize -DPUNCTUAL_SANITIZE=ON
@@ -47,7 +48,7 @@ test-programs: test-packages configure
 
 # After `make test`, keeps the times of its slow tests, by which a new build folder starts the longest first.
 durations:
-	awk 'NF == 3 && $$3 >= 10 { print $$1, 1, int($$3) }' build/Testing/Temporary/CTestCostData.txt | sort > tests/durations.txt
+	awk 'NF == 3 && $$3 >= 30 { print $$1, 1, int($$3) }' build/Testing/Temporary/CTestCostData.txt | sort > tests/durations.txt
 
 figures: build
 	tools/install-packages packages-test.txt

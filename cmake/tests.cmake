@@ -21,7 +21,7 @@ function(punctual_tests name)
     target_include_directories(test_${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
     target_compile_definitions(test_${name} PRIVATE PUNCTUAL_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
     # The product does nearly all of a test's work, and optimising the test further only takes longer.
-    target_compile_options(test_${name} PRIVATE -O1)
+    target_compile_options(test_${name} PRIVATE $<IF:$<BOOL:${PUNCTUAL_SANITIZE}>,-Og,-O1>)
     # In a group, a local name would shadow the other sources' constants. tools/lint checks each source by itself.
     target_compile_options(test_${name} PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-shadow -Wshadow=local>)
     if(NOT arg_REAL_TIME)
