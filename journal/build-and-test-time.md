@@ -1,0 +1,62 @@
+# The time of builds and tests
+
+## The problem
+
+At 779c9f2a, `.ci/run` took 41 to 51 minutes on 32 cores. Lint, the sanitizers, the live tests and the other tests ran in turn. A live module reserved five cores and used a sixth of one,
+and twelve modules had the machine to themselves. `make build` took 48 core-minutes, nearly all of it in headers and their templates.
+
+## What each change gains
+
+The first row is the median of three cold builds of each commit on an idle machine with 32 cores. The others are single measurements of processor time on a machine with three to four times more work than cores.
+"About" marks a figure that was scaled from a sample.
+
+| change | before | after |
+|---|---|---|
+| `make build`, with a folder's sources in groups of up to about 12 | 48.4 core-minutes (45 to 51), 103 s | 21.3 (21 to 23), 84 s |
+| Test programs at `-O1`, on six files, from the review of 779c9f2a | 75 core-seconds | 56 |
+| Sanitized test programs at `-Og` in place of `-O1`, on one group | 83 core-seconds | 47 (41 at `-O0`) |
+| Lint by groups, with a short pass for each source | about 120 core-minutes | 73 |
+| The last release for `tests/release`, in groups at `-Og` | about 45 core-minutes, with no test beside it | 12, beside the other tests |
+| Live tests by method, on one core each | about 11 minutes, and 6 to 8 for the serial modules | under 4 minutes at `-j30`, but for that build and two tests |
+
+The whole run has three lanes (`tools/stages`): the build and then one ctest run; the sanitized build and its tests; and lint. The waits of one lane are filled by the others.
+
+## Groups
+
+A source's group follows from a hash of its name, so a new file rebuilds one group. CMake's own batches would move every later file, and bring new clashes with each.
+About 50 private names had to change, and 29 test files got a namespace of their own. The pilot's record of `alarm` is the same to the byte, and its run takes as long.
+
+What went wrong:
+
+- **The device program grew from 2 MB to 11 MB, and from 6 shared libraries to 13.** The linker takes whole objects, so one function of a group brought in TLS and SQLite.
+  No test noticed. `cmake/device_groups.cmake` now groups its sources apart, and `tests/isolation` holds its list of libraries.
+- **A rename by script reached into the text of the starter plant's scenario.** The next commit restored it.
+- **GCC 12 gave two false warnings** (`stringop-overflow` and `restrict`) once it could inline across sources. The two places were rewritten, and the warnings stay errors.
+- **Tests that replace a source of the product** need that source in an object of its own, which `punctual_replaceable` gives. A forgotten one fails to link.
+- **`-Wshadow` reports a neighbour's constants.** The product's names were changed. Tests are compiled with `-Wshadow=local`, and lint checks each for the rest.
+
+## Lint
+
+A file with planted violations was checked by itself, and again through a group. Of the 87 checks, 83 were made to fire. The other four are `bugprone-no-escape`, `bugprone-signal-handler` and
+`bugprone-dynamic-static-initializers`, which need another language or option, and `bugprone-spuriously-wake-up-functions`, for which two planted violations failed to fire even by themselves.
+Two checks differed. A group hides `misc-unused-using-decls`, and trips `bugprone-suspicious-include`. Both now run on single sources, where a pattern shows that they can apply.
+`tests/lint` plants one violation for each of these ways.
+
+The short pass also shows that each source compiles alone. It costs 2 to 4 s a source, and precompiled standard headers save two fifths of that.
+The price is that it does not notice a missing include of one of those headers. `tools/lint FILE` does. Delaying or skipping the instantiation of templates saved next to nothing.
+
+## Live tests
+
+A live test mostly waits, so ctest gets half as many places again as there are cores, and everything that only computes runs at the idle priority.
+In one trial, 618 tests against the wall clock ran 30 at a time, while the machine's load was 95. Six failed, all for a change to the handshake that had just been made.
+
+ctest gives a free place to any test that fits, so a test that reserves several waits until the small ones are done, unless it is among the first.
+`tests/durations.txt` therefore tells a new build folder which tests are long.
+
+## Not taken
+
+| option | why not |
+|---|---|
+| Instantiating the wire's codec in one source | The slow sources each decode another protocol, and only one decoder is compiled twice. By the build's log, the gain is about one core-minute of 21. It was not built |
+| Linting a whole folder as one file | It would save an estimated 13 core-minutes, but fail on clashes that the build does not have |
+| Running the sanitized product at `-Og` | Its tests are simulations, and would probably lose more than the build gains. It was not measured |
