@@ -14,6 +14,7 @@ Each figure is of six restarts, 8 s apart, of a plant with three gateways, three
 | as it was | 4 | 4, 4, 13, 4, 4, 7 |
 | readers' handshakes wait, and begin 1 ms apart, on the loop | 1 | 0, 0, 1, 2, 24, 1 |
 | **readers' handshakes wait, and all are done on worker threads** | 0 | 0 in each |
+| the same, twice more, with the host busier | 0 and 0 | 0, 0, 0, 1, 1, 1 and 1, 0, 0, 0, 1, 0 |
 
 The second design is the commit "Let readers' handshakes wait their turn". It rested on a wrong guess, that a handshake takes 1 ms. It let the controller in, but still made the loop late for its radios.
 
@@ -26,6 +27,6 @@ Readers could also wait before they dial again. That was not built: every reader
 - Each step of a handshake runs on one of four worker threads of the loop. A planned restart forks, so `Loop::fork` ends those threads first.
 
 The name is only a hint. A caller that leaves it out gains no right, and competes with the controller as every caller used to.
-The last of 60 readers is back after about 300 ms, as before.
+At 5 ms each, the last of 60 readers should be back after about 300 ms. That was not measured, and the five single misses above were not traced.
 
 Tests: `Tls.LetsACommanderInAheadOfTheReadersThatCalledBeforeIt` and `Offloading.*`. No test times a restart with 60 readers.
