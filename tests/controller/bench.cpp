@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "punctual/core/term.hpp"
+#include "punctual/core/valve_verdict.hpp"
 
 namespace punctual::controller_test {
 namespace {
@@ -200,7 +201,7 @@ void Bench::on_message(Seat& from, LinkId link, const wire::ToGateway& message) 
     } else if (const auto* beat = std::get_if<ClockBeat>(&message)) {
         from.echoes_[link] = {beat->sent_at, now};
     } else if (const auto* sent = std::get_if<wire::Command>(&message)) {
-        on_command(gateway, *sent);
+        sent->payload.size() == opening_bytes ? on_opening(gateway, *sent) : on_command(gateway, *sent);
     } else if (const auto* claims = std::get_if<wire::Claims>(&message)) {
         pass_on(*claims);
         if (!claims->bids.empty()) post(from, link, wire::ClaimsEcho{claims->number});
@@ -229,6 +230,18 @@ void Bench::on_command(FakeGateway& gateway, const wire::Command& command) {
     next_serial[valve] = command.serial + 1;
     after(*delay, [this, receipt = Arrival{valve, command.serial, command.payload, now + command_delay,
                                            receipt_uncertainty}] { tell(wire::Evidence{.arrivals = {receipt}}); });
+}
+
+void Bench::on_opening(FakeGateway& gateway, const wire::Command& opening) {
+    gateway.openings.push_back(opening);
+    if (!valve_alive || gateway.loses_commands) return;
+    Serial& next = next_serial[valve];
+    if (may_follow(next, opening.serial)) next = opening.serial + 1;
+    if (term_of(next) != term_of(opening.serial)) return;
+    after(30ms,
+          [this, answer = Proof{.flow = valve, .next_serial = next, .sent_after = now, .verdict = opening_answered}] {
+              tell(wire::Evidence{.proofs = {answer}});
+          });
 }
 
 void Bench::pulse() {

@@ -67,6 +67,7 @@ struct FakeGateway {
     std::optional<Duration> route_cost;
     std::optional<Duration> route_bound;
     std::vector<wire::Command> commands;
+    std::vector<wire::Command> openings;
     std::vector<std::uint64_t> saw_stop;  ///< Controllers, numbered from 1 as they were added.
     bool told_withheld = false;           ///< Since the last batch of checkpoints.
     std::vector<HistoryRow> rows;
@@ -121,6 +122,7 @@ private:
     friend class Seat;
     void on_message(Seat& from, LinkId link, const wire::ToGateway& message);
     void on_command(FakeGateway& gateway, const wire::Command& command);
+    void on_opening(FakeGateway& gateway, const wire::Command& opening);
     void post(Seat& to, LinkId link, const wire::ToController& message);
     void pulse();
     void step_controllers();

@@ -306,9 +306,7 @@ Cause Flow::run_trial(Lookout& lookout, Cause trouble) {
         trial_.run(around_.now);
     } else {
         trial_.stop(around_.now);
-        // A way down is tried only by the valve's own commands.
-        const bool seldom_tried = spec_.direction == Direction::down && pace_.declared() > timing::telling_pace;
-        if (trouble == Cause::weak_link) trial_.on_weak_link(around_.now, seldom_tried);
+        if (trouble == Cause::weak_link) trial_.on_weak_link(around_.now);
     }
     spare_ = is_spare(lookout, only_warned ? Cause::none : trouble);
     // A small budget is the first rule that lost messages trip, but a larger one would not help.
@@ -385,11 +383,7 @@ void Flow::heard(Instant at) {
 
 void Flow::heard(const Proof& proof) {
     heard(proof.sent_after);
-    if (!proof.weak_hop) return;
-    warnings_.on_warning(around_.now, *proof.weak_hop);
-    // A valve that hears no answers is still heard, and may hear no command either.
-    if (spec_.direction == Direction::down && proof.weak_hop == spec_.device && pace_.last() > notice)
-        warnings_.presume_miss();
+    if (proof.weak_hop) warnings_.on_warning(around_.now, *proof.weak_hop);
 }
 
 void Flow::follow_pace(Instant sent, std::int64_t messages, std::optional<Serial> serial) {
@@ -404,7 +398,6 @@ void Flow::follow_pace(Instant sent, std::int64_t messages, std::optional<Serial
 
 void Flow::count_on_time(Instant sent, Duration delay) {
     path_.on_time(spec_.q, admission_.admitted());
-    warnings_.on_time(sent);
     pace_.charge(sent, around_.now, 1);
     on_counted(1, 0);
     delays_.add(around_.now, spec_, delay);
@@ -440,6 +433,16 @@ void Flow::count_missed(const MissRun& run) {
     ledger_.missed(sent, promised);
     stretches_.missed(sent, promised);
     delays_.add(around_.now, spec_, std::nullopt);
+}
+
+void Flow::count_opening_answered() {
+    // An opening earns nothing, since what a trial has earned pays for promised misses later.
+    if (!admission_.admitted()) trial_.on_time(1, ledger_);
+}
+
+void Flow::count_opening_lost(Instant sent) {
+    warnings_.on_misses(sent, sent, 1, false);
+    if (!admission_.admitted()) trial_.missed(spec_.q, sent, 1, timing::opening_gap, ledger_);
 }
 
 void Flow::take_back(Instant sent, bool promised) {

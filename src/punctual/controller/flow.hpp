@@ -132,6 +132,9 @@ protected:
     /// These three update every rule but the budget's window, which the subclass keeps.
     void count_on_time(Instant sent, Duration delay);
     void count_missed(const MissRun& run);
+    /// A valve's openings are evidence of its path, for its trial and beside a hop's warning. They cost no budget.
+    void count_opening_answered();
+    void count_opening_lost(Instant sent);
     /// A message that was counted as on time has missed after all.
     void take_back(Instant sent, bool promised);
     /// This many of the misses that were counted never happened.
@@ -164,6 +167,7 @@ protected:
     [[nodiscard]] Pace& pace() { return pace_; }
     [[nodiscard]] const Pace& pace() const { return pace_; }
     [[nodiscard]] PathNews& path() { return path_; }
+    [[nodiscard]] const PathNews& path() const { return path_; }
     [[nodiscard]] SilenceWatch& silence() { return silence_; }
 
 private:

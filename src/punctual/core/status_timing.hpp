@@ -38,6 +38,11 @@ inline constexpr Duration time_to_serve = 1s;
 /// The same for a slow flow, whose next message may be a heartbeat.
 inline constexpr Duration time_to_serve_slow = notice + time_to_serve;
 
+/// A valve that has taken nothing for this long is sent an opening. Its answer comes in the place of a heartbeat, and
+/// a valve that is commanded once a second needs none.
+inline constexpr Duration opening_gap = 1100ms;
+static_assert(opening_gap < fresh_news);
+
 /// A gateway repeats its way down to each valve this often.
 inline constexpr Duration way_down_gap = 1s;
 /// The controller forgets a way down after two repeats are missing, and half the time to a third.

@@ -101,7 +101,9 @@ void Charge::begin_term() {
     // A random step keeps apart two controllers that take over on the two sides of a partition. It leaves room for
     // about 24 takeovers in a row that never reach the valve.
     const Serial step = instance_ % (lowest % ranks == 0 ? ranks / 2 : ranks / 16);
-    next_ = first_ = highest_ = first_serial_of(lowest + step);
+    first_ = first_serial_of(lowest + step);
+    // The term's first serial is that of all its openings, so that the other serials count commands alone.
+    next_ = highest_ = first_ + 1;
     claimed_term_ = term_of(highest_);
 }
 

@@ -25,16 +25,13 @@ constexpr Duration urgent_budget = bundled_receipt + 100ms;
 constexpr Duration doubtful_receipt = 700ms;
 // A valve that took a command this lately has not had the time to restart, rejoin and forget its serials' block.
 constexpr Duration valve_memory = 1300ms;
-// A checkpoint allows for this many commands in flight. With more, it is written again.
+// A checkpoint allows for this many commands in flight, if they can overlap. With more, it is written again.
 constexpr int usually_in_flight = 2;
 // It also allows for the commands of this time, in which the next one has to be kept, and for this many at least.
 constexpr Duration time_to_save = 3 * beat_period;
 constexpr int least_while_cut_off = 2;
 // So often, while a command waits for a gateway that restarts.
 constexpr Duration look_for_gateway = 1ms;
-// An opening is repeated until the valve answers, for 1.5 s.
-constexpr Duration opening_gap = 750ms;
-constexpr int most_openings = 3;
 constexpr Duration rival_memory = 1s;
 // A primary that starts at about the same time as its standby goes first.
 constexpr Duration standby_courtesy = 2s;
@@ -50,10 +47,6 @@ constexpr Duration longest_stranding = 2 * timing::way_down_gap;
 // commands.
 constexpr Duration receipt_rounding = 6ms;
 
-// A sound flow has to be back within a minute, whatever its period.
-constexpr Duration longest_wait_for_a_command = 45s;
-// So many in a row, of a valve that is heard and has a way, show a fault that only another command can show to be over.
-constexpr int misses_beyond_bad_luck = 2;
 // For this long after a valve has got its file, the commands that it refused explain its mark.
 constexpr Duration refusals_memory = 60s;
 
@@ -101,6 +94,7 @@ void ValveFlow::dispatch(Sent command, bool in_charge) {
     const Instant issued = command.issued;
     command.serial = charge_.use_serial();
     follow_pace(issued, 1);
+    downlink_.on_command(around().now);
     if (admission().admitted()) silence().add(issued, Fate::missing);
     reached_ = charge_.next_serial();
     const int inherited = accounts_.misses();
@@ -153,9 +147,11 @@ bool ValveFlow::hand_over(Sent& sent) {
         // No trial begins while receipts that are held for a bundle leave a budget's worth of commands unanswered.
         const bool awaits_trial = !served && budget_left() >= reserve(budget()) && unanswered(budget_left()) != nullptr;
         const bool is_pressed = around().config.prompt_receipts || pace().last() * (budget_left() - 1) < urgent_budget;
-        const bool urgent = awaits_trial || (served && is_pressed);
+        const bool urgent = sent.urgent || awaits_trial || (served && is_pressed);
         const bool answers =
-            sent.serial <= last_confirmed_ + outage_run || issued <= last_confirmed_issued_ + valve_memory;
+            sent.payload.size() == opening_bytes
+                ? issued < downlink_.lease().end()
+                : sent.serial <= last_confirmed_ + outage_run || issued <= downlink_.lease().heard() + valve_memory;
         // The valve then checks that it has obeyed this term since it started.
         const bool cut_off = (charge_.obeyed() || may_have_restarted_ || has_lost_sight()) && is_cut_off();
         around().gateways.send(route->gateway->link, wire::Command{spec().id,
@@ -169,6 +165,8 @@ bool ValveFlow::hand_over(Sent& sent) {
 }
 
 bool ValveFlow::in_doubt(const Sent& next) const {
+    // An opening has its term's first serial, which may be many blocks back.
+    if (next.payload.size() == opening_bytes) return true;
     const Sent& oldest = *std::ranges::find_if(sent_, [](const Sent& sent) { return !sent.outcome; });
     return next.serial / serial_block != last_confirmed_ / serial_block ||
            next.issued > last_confirmed_issued_ + valve_memory || next.issued > oldest.issued + doubtful_receipt;
@@ -186,6 +184,7 @@ void ValveFlow::on_arrival(Address /*gateway*/, const Arrival& receipt) {
     const Duration rounded = std::min(receipt.uncertainty, receipt_rounding * hops_up_);
     found->delay = std::min(receipt.sent_after + rounded, around().now) - found->issued;
     silence().confirm(found->issued);
+    downlink_.on_receipt(std::min(receipt.sent_after, around().now));
     end(*found, CommandOutcome::confirmed, {});
     if (receipt.serial < last_confirmed_) return;
     last_confirmed_ = receipt.serial;
@@ -209,10 +208,18 @@ void ValveFlow::on_proof(const Proof& proof) {
     heard(proof);
     if (const auto verdict = proof.path ? proof.path->verdict : proof.verdict)
         set_unreadable(verdict == commands_unreadable);
+    if (proof.verdict == opening_answered) on_answer(proof);
     if (proof.watchdog) on_watchdog(proof.sent_after, *proof.watchdog);
     if (!proof.path) return;
     around().roster.set_via(spec().device, proof.path->via);
     hops_up_ = proof.path->hops;
+}
+
+void ValveFlow::on_answer(const Proof& answer) {
+    // Every controller hears the answers to every other's openings.
+    const std::optional<Serial> next = charge_.next_serial();
+    if (!next || term_of(*next) != term_of(answer.next_serial)) return;
+    if (downlink_.on_answer(std::min(answer.sent_after, around().now))) count_opening_answered();
 }
 
 void ValveFlow::on_replaced() {
@@ -290,6 +297,12 @@ FlowStatus ValveFlow::status() const {
                       device)
                 : fmt::format("{} refused commands that did not fit its file: it returns once later ones are on time",
                               device);
+    } else if (status.cause == Cause::missing && is_heard_but_not_reached()) {
+        status.blame = spec().device;
+        status.reason = fmt::format("{} is heard, but nothing sent to it has arrived for 2 s: check its receiver",
+                                    around().roster.name(spec().device));
+        if (const std::optional<Address> gateway = path().gateway())
+            status.reason += fmt::format(", and the antennas of {}", around().roster.name(*gateway));
     }
     // One that is off may have been given another file since.
     if (around().now < lease().end()) status.watchdog = watchdog_.reported();
@@ -309,6 +322,12 @@ FlowStatus ValveFlow::status() const {
         }
     }
     return status;
+}
+
+bool ValveFlow::is_heard_but_not_reached() const {
+    const Lease& reached = downlink_.lease();
+    return charge_.held() && reached.ever_heard() && around().now >= reached.end() - around().config.lateness &&
+           lease().heard() > reached.heard() + timing::opening_gap;
 }
 
 std::optional<std::string> ValveFlow::rivals_obstacle(const FlowSpec& wanted) const {
@@ -345,10 +364,8 @@ void ValveFlow::settle(Lookout& lookout) {
         const Sent& first = sent_.front();
         add_to_window(first.promised && first.outcome != CommandOutcome::confirmed);
         if (first.outcome == CommandOutcome::confirmed) {
-            unexplained_misses_ = 0;
             count_on_time(first.issued, first.delay);
         } else {
-            if (first.issued > in_reach_since_) ++unexplained_misses_;
             last_missed_issued_ = first.issued;
             count_missed({first.issued, 1, first.promised ? 1 : 0});
         }
@@ -356,13 +373,7 @@ void ValveFlow::settle(Lookout& lookout) {
     silence().account_until(around().now);
     if (accounts_.settle(around().others) && charge_.held()) save();
     review_charge(lookout);
-    send_opening(lookout);
-    if (!review_route() || lookout.passed(lease().end())) {
-        in_reach_since_ = never;
-        unexplained_misses_ = 0;
-    } else {
-        in_reach_since_ = std::min(in_reach_since_, around().now);
-    }
+    review_openings(lookout);
 }
 
 void ValveFlow::age_window(std::int64_t others, std::int64_t own) {
@@ -488,7 +499,7 @@ void ValveFlow::take_charge() {
     charge_.take(around().now <= around().gateways.majority_answered() + valve_memory);
     may_have_restarted_ = false;
     took_charge_ = around().now;
-    openings_ = 0;
+    downlink_.start(around().now, around().config.sends_openings);
     rival_stranded_since_ = never;
     around().bids.withdraw(spec().id);
     insisting_until_ = long_ago;
@@ -497,17 +508,22 @@ void ValveFlow::take_charge() {
 }
 
 bool ValveFlow::awaits_opening() const {
-    return around().config.sends_openings && charge_.held() && !charge_.obeyed() && !unreadable_ &&
-           openings_ < most_openings;
+    return around().config.sends_openings && charge_.held() && !unreadable_ &&
+           downlink_.awaits_first_answer(around().now);
 }
 
-void ValveFlow::send_opening(Lookout& lookout) {
-    while (awaits_opening() && review_route() && !may_be_fenced() && lookout.passed(next_opening_)) {
-        Sent opening{.serial = charge_.use_serial(), .payload = Payload(opening_bytes), .issued = around().now};
+void ValveFlow::review_openings(Lookout& lookout) {
+    const bool can_send = review_route() && !may_be_fenced();
+    const std::optional<Serial> next = charge_.next_serial();
+    if (!next) return;
+    lookout.passed(around().gateways.back_at() + shortest_listening);
+    if (const auto due = can_send ? downlink_.take_due(lookout) : std::nullopt) {
+        Sent opening{.serial = first_serial_of(term_of(*next)), .issued = around().now, .urgent = due->is_retry};
+        put_uint(opening.payload, due->number, opening_bytes);
         hand_over(opening);
-        ++openings_;
-        next_opening_ = around().now + opening_gap;
     }
+    while (const auto sent = downlink_.take_lost(lookout, longest_wait(spec()) + receipt_wait))
+        count_opening_lost(*sent);
 }
 
 std::optional<RoutesDown::Choice> ValveFlow::review_route() {
@@ -558,6 +574,7 @@ bool ValveFlow::overdue() const {
 }
 
 bool ValveFlow::presumed_lost(Lookout& lookout, std::int64_t messages) const {
+    if (lookout.passed(downlink_.lease().end() - around().config.lateness)) return true;
     // Those of the trial cost no budget, so they are no reason for a mark.
     const auto first = std::ranges::partition_point(sent_, [&](const Sent& sent) {
         return sent.serial <= last_confirmed_ || sent.issued < admission().admitted_from();
@@ -578,12 +595,9 @@ std::int64_t ValveFlow::doubted(Lookout& lookout) const {
 }
 
 bool ValveFlow::up_to_date() const {
-    if (unreadable_) return false;
-    // A miss is found only after the shortest trial would be over. So a later command must show that the way works.
-    const bool seems_sound = unexplained_misses_ < misses_beyond_bad_luck;
-    const Instant next_command =
-        std::min(pace().expected(1) + spec().period, seems_sound ? last_issued_ + longest_wait_for_a_command : never);
-    if (last_missed_issued_ > last_confirmed_issued_ && around().now <= next_command) return false;
+    if (unreadable_ || !downlink_.is_proven(around().now)) return false;
+    // A miss is found only after the shortest trial would be over. So something later must show that the way works.
+    if (last_missed_issued_ > std::max(last_confirmed_issued_, downlink_.lease().heard())) return false;
     // The oldest command without an outcome may be a miss that has yet to be counted.
     const Duration patience = spec().deadline + std::max(spec().period, bundled_receipt);
     return at_risk() == 0 && (sent_.empty() || around().now <= sent_.front().issued + patience);
@@ -600,8 +614,10 @@ int ValveFlow::reserve(int budget) const {
 Unsaved ValveFlow::unsaved() const {
     if (!may_promise()) return {at_risk(), at_risk()};
     const auto on_the_wire = static_cast<int>((around().gateways.long_wire() + around().disk_wait) / pace().declared());
-    const int in_flight = std::max(at_risk(), usually_in_flight + on_the_wire);
-    const auto while_cut_off = static_cast<int>(time_to_save / pace().declared() + 1);
+    const bool may_overlap = spec().min_period <= longest_wait(spec()) + receipt_wait;
+    const int in_flight = std::max(at_risk(), (may_overlap ? usually_in_flight : 1) + on_the_wire);
+    // A successor has to assume them all, and needs budget left. So a fast valve is marked sooner when it is cut off.
+    const int while_cut_off = std::min(static_cast<int>(time_to_save / pace().declared() + 1), budget() / 4);
     const int if_cut_off = in_flight + std::max(least_while_cut_off, while_cut_off);
     // If one more link's break would look like this controller's stop, a stop has to allow for as much.
     const std::size_t voters = around().gateways.quorum().voters().size();

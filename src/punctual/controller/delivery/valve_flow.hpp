@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "punctual/controller/delivery/charge.hpp"
+#include "punctual/controller/delivery/downlink_lease.hpp"
 #include "punctual/controller/delivery/routes_down.hpp"
 #include "punctual/controller/delivery/watchdog_news.hpp"
 #include "punctual/controller/flow.hpp"
@@ -50,6 +51,7 @@ private:
         Payload payload;
         Instant issued;
         bool promised = false;
+        bool urgent = false;  ///< The valve is to answer at once, whatever its budget.
         std::optional<CommandOutcome> outcome;
         Duration delay{};                               ///< An estimate: a receipt's age is rounded at every hop.
         std::optional<std::pair<Address, LinkId>> way;  ///< The gateway that it was last given to, and by which link.
@@ -96,7 +98,10 @@ private:
     void take_charge();
     /// See `ControllerConfig::sends_openings`.
     [[nodiscard]] bool awaits_opening() const;
-    void send_opening(Lookout& lookout);
+    /// Sends the opening that is due, and counts those that have had no answer.
+    void review_openings(Lookout& lookout);
+    void on_answer(const Proof& answer);
+    [[nodiscard]] bool is_heard_but_not_reached() const;
     void set_unreadable(bool unreadable);
     /// Sends the commands that have waited for a bid, or turns them down if it has failed.
     void end_wait_for_bid(Lookout& lookout);
@@ -129,6 +134,7 @@ private:
     std::vector<Sent> awaiting_bid_;
     Instant insisting_until_ = long_ago;
     RoutesDown routes_;
+    DownlinkLease downlink_;
     WatchdogNews watchdog_;
     bool trips_ = false;                ///< Its watchdog is too short for its row.
     std::uint8_t hops_up_ = UINT8_MAX;  ///< That its receipts take.
@@ -137,8 +143,6 @@ private:
     Instant readable_again_ = long_ago;  ///< When `unreadable_` ended, unless the flow has been admitted since.
     Instant last_issued_ = long_ago;
     Instant last_missed_issued_ = long_ago;
-    Instant in_reach_since_ = never;       ///< Since when it has been heard and has had a way.
-    std::int64_t unexplained_misses_ = 0;  ///< In a row, of commands that were issued since then.
     Instant last_confirmed_issued_ = long_ago;
     std::optional<Serial> reached_;  ///< This controller's next serial, when it was last in charge.
     MissWindow window_;              ///< This controller's own misses.
@@ -153,8 +157,6 @@ private:
     Instant rival_heard_ = long_ago;
     Instant rival_stranded_since_ = never;  ///< Since when it has had no way to the valve, while this one has had one.
     Instant took_charge_ = long_ago;
-    int openings_ = 0;  ///< Sent since then.
-    Instant next_opening_ = long_ago;
     std::optional<std::uint16_t> life_;  ///< Of the valve, as in `BootReport`.
     bool may_have_restarted_ = false;    ///< And `charge_` has yet to be told.
 };

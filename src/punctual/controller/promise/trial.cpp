@@ -21,8 +21,8 @@ void Trial::stop(Instant now) {
     clear();
 }
 
-void Trial::on_weak_link(Instant now, bool seldom_tried) {
-    if (weak_at_ > now - least_lull) link_wait_ += scaled(now - weak_at_, seldom_tried ? 2 : 0.5);
+void Trial::on_weak_link(Instant now) {
+    if (weak_at_ > now - least_lull) link_wait_ += (now - weak_at_) / 2;
     weak_at_ = now;
 }
 

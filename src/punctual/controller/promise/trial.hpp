@@ -24,9 +24,8 @@ public:
 
     /// There is trouble.
     void stop(Instant now);
-    /// The trouble is a link of its path, as yet. If that is `seldom_tried`, its warnings lapse though it is still
-    /// weak.
-    void on_weak_link(Instant now, bool seldom_tried);
+    /// The trouble is a link of its path, as yet.
+    void on_weak_link(Instant now);
     /// It is over, or has not begun. The lulls are still held against the flow.
     void clear() { turn_ = {}; }
     /// The path is not the one that had those lulls.

@@ -41,10 +41,6 @@ void Warnings::on_misses(Instant first_sent, Instant last_sent, std::int64_t cou
     if (promised && news_ < first_sent + timing::time_to_warn) unexplained_.push_back(first_sent);
 }
 
-void Warnings::presume_miss() {
-    if (on_time_sent_ < warned_from_) missed_at_ = warned_at_;
-}
-
 void Warnings::await_path(Instant now) {
     pathless_until_ = now;
     missed_at_ = Instant::min();

@@ -23,10 +23,6 @@ public:
     }
     /// So many messages have missed, which were sent between these times.
     void on_misses(Instant first_sent, Instant last_sent, std::int64_t count, bool promised);
-    /// The flow sends too seldom to show a miss, so the last warning counts as one. But not if a message that was sent
-    /// since the hop began to warn has been on time.
-    void presume_miss();
-    void on_time(Instant sent) { on_time_sent_ = sent; }
     /// The flow has yet to get its first path, so what it has sent until now says nothing of any hop.
     void await_path(Instant now);
     /// The latest news of the flow was sent then.
@@ -51,7 +47,6 @@ private:
     Instant warned_from_ = Instant::min();  ///< When this spell of warnings began.
     Instant warned_at_ = Instant::min();
     Instant missed_at_ = Instant::min();
-    Instant on_time_sent_ = Instant::min();
     int spells_ = 0;  ///< How often it has missed like that, each time before the last was forgotten.
     Instant pathless_until_ = Instant::min();
     Instant news_ = Instant::min();

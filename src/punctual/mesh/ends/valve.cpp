@@ -114,6 +114,8 @@ void Valve::on_command(Instant now, Message command, Meaning meaning, GuessRatio
     } else if (command.expires - (command.long_lived ? longest_life : short_life) < device_started_) {
         // It may have been obeyed before the restart. The deadline in this device's file says nothing of its age.
         context_.drops.on_drop(flow_.id, DropReason::sent_before_start);
+    } else if (repeats_opening(command)) {
+        answer_opening(now, command);
     } else if (command.serial < next_serial_) {
         const bool fenced = next_serial_ - command.serial > serial_block;
         context_.drops.on_drop(flow_.id, fenced ? DropReason::fenced : DropReason::out_of_order);
@@ -129,6 +131,18 @@ void Valve::on_command(Instant now, Message command, Meaning meaning, GuessRatio
             context_.drops.on_drop(flow_.id, DropReason::queue_full);
         }
     }
+}
+
+bool Valve::repeats_opening(const Message& command) const {
+    const Serial term = term_of(command.serial);
+    return command.payload.size() == opening_bytes && command.serial < next_serial_ && term == term_of(next_serial_) &&
+           (!command.unvouched || term == obeyed_term_);
+}
+
+void Valve::answer_opening(Instant now, const Message& opening) {
+    if (now > opening.expires) return context_.drops.on_drop(flow_.id, DropReason::late_at_handover);
+    reporter_.send_heartbeat(now, next_serial_, {.verdict = opening_answered}, {.urgent = opening.urgent});
+    if (reporter_.wants_company(now)) report(now);
 }
 
 /// A command waits for the one before it for as long as that could still be on time, but not past the watchdog.
@@ -201,7 +215,7 @@ void Valve::hand_over(Instant now, const Command& command, Fence fence) {
     const bool new_block = command.serial / serial_block != (std::max(fence_, next_serial_) - 1) / serial_block;
     next_serial_ = command.serial + 1;
     obeyed_term_ = term_of(command.serial);
-    if (is_opening) return;
+    if (is_opening) return answer_opening(now, command);
     // The seal's meaning may be from before units were filled in, so it is no label for the file's row.
     const Payload payload(command.payload, Label{});
     if (listener_.accepts(flow_.id, payload)) {

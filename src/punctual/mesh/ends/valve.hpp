@@ -48,6 +48,9 @@ private:
     /// Whether its controller is sure to be no earlier than any that the valve has obeyed.
     [[nodiscard]] bool is_in_order(const Message& command) const;
     void refuse_term(Instant now, const Message& command);
+    /// Whether it is an opening of the term whose commands the valve would obey now. That changes nothing here.
+    [[nodiscard]] bool repeats_opening(const Message& command) const;
+    void answer_opening(Instant now, const Message& opening);
     Fence write_fence(Serial serial);
     /// Writes the fence that a new controller's first command needs.
     Fence fence_for(Instant now, const Command& command);

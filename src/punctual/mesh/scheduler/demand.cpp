@@ -3,6 +3,7 @@
 #include <cmath>
 #include <map>
 
+#include "punctual/core/status_timing.hpp"
 #include "punctual/mesh/frame/message_list.hpp"
 #include "punctual/mesh/frame/receipts.hpp"
 
@@ -71,6 +72,8 @@ struct Headroom {
 
 /// A flow that may never miss is never admitted, so it gets a way and no room.
 double planned_rate(const FlowSpec& flow, Duration period, const SlotSizes& sizes) {
+    // A valve that is seldom commanded is sent openings in between, and answers each.
+    if (flow.direction == Direction::down) period = std::min(period, timing::opening_gap);
     return 1 / sizes.in_cycles(miss_budget(flow.q) > 0 ? period : std::max(period, heartbeat_period));
 }
 
