@@ -12,10 +12,10 @@ constexpr Duration first_answer_wait = 1500ms;
 
 }  // namespace
 
-void DownlinkLease::start(Instant now, bool at_once) {
+void DownlinkLease::start() {
     lease_.forget();
     unanswered_.clear();
-    last_sent_ = at_once ? long_ago : now;
+    last_sent_ = long_ago;
     first_opening_ = never;
 }
 

@@ -20,8 +20,8 @@ public:
         bool is_retry = false;    ///< The lease is running out, so the answer is not to wait for company.
     };
 
-    /// The controller has taken the valve. The first opening goes `at_once`, or else only if no command comes soon.
-    void start(Instant now, bool at_once);
+    /// The controller has taken the valve. The first opening is due at once, so that the valve can write its fence.
+    void start();
     /// The application has issued a command, which tries the way as well as an opening would.
     void on_command(Instant now) { last_sent_ = now; }
     /// The valve took a command at or after this instant.

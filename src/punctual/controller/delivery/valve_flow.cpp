@@ -499,7 +499,7 @@ void ValveFlow::take_charge() {
     charge_.take(around().now <= around().gateways.majority_answered() + valve_memory);
     may_have_restarted_ = false;
     took_charge_ = around().now;
-    downlink_.start(around().now, around().config.sends_openings);
+    downlink_.start();
     rival_stranded_since_ = never;
     around().bids.withdraw(spec().id);
     insisting_until_ = long_ago;

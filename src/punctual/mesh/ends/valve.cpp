@@ -200,10 +200,10 @@ void Valve::hand_over(Instant now, const Command& command, Fence fence) {
         if (now > command.expires) next_serial_ = command.serial + 1;
         obeyed_term_ = term_of(command.serial);
     }
-    // An opening's controller waits for the answer, even if the flash has made it late.
     const bool is_opening = command.payload.size() == opening_bytes;
-    if (is_opening) reporter_.hurry(now);
     if (now > command.expires) {
+        // The flash may have made an opening late. Its controller is still told that the fence is written.
+        if (is_opening) reporter_.hurry(now);
         context_.drops.on_drop(flow_.id, DropReason::late_at_handover);
         return;
     }
