@@ -31,7 +31,7 @@ struct TwoWriters : testing::Test, Bench {
                 return row.flow == flow && row.kind == RowKind::status;
             });
         }
-        std::ranges::sort(rows, {}, &HistoryRow::at);
+        std::ranges::sort(rows, {}, [](const HistoryRow& row) { return std::pair(row.at, row.serial); });
         return rows;
     }
     /// And nobody goes on writing.

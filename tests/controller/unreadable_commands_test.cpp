@@ -20,7 +20,7 @@ TEST_F(UnreadableCommands, MarkTheValveWithAReasonThatNamesItsFile) {
     gateways[0].route_cost = 1ms;
     Seat& seat = add({valve});
     admit(seat, valve);
-    receipt_delay = [] { return std::nullopt; };
+    gateways[0].loses_commands = true;
     repeat(20, 250ms, [&](int /*turn*/) { command(seat); });
     ASSERT_EQ(seat.state(valve), FlowState::degraded);
     report(commands_unreadable);
@@ -29,6 +29,7 @@ TEST_F(UnreadableCommands, MarkTheValveWithAReasonThatNamesItsFile) {
     EXPECT_THAT(std::string(seat.results.back().why), HasSubstr(".device"));
     repeat(20, 1s, [&](int /*turn*/) { report(commands_unreadable); });
     EXPECT_EQ(seat.state(valve), FlowState::degraded);
+    gateways[0].loses_commands = false;
     report(Verdict::fits);
     EXPECT_THAT(seat.statuses,
                 testing::Contains(testing::Field(&FlowStatus::reason, HasSubstr("did not fit its file"))));

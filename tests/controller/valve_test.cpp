@@ -21,7 +21,7 @@ struct Valve : testing::Test, Bench {
     }
 };
 
-TEST_F(Valve, ThatIsSeldomMovedIsBackWithinAMinuteOfALostCommand) {
+TEST_F(Valve, ThatIsSeldomMovedIsBackSoonAfterALostCommand) {
     ++directory.version;
     directory.flows[number(valve)].spec.period = 100s;
     tell(wire::DirectoryUpdate{directory});
@@ -29,10 +29,9 @@ TEST_F(Valve, ThatIsSeldomMovedIsBackWithinAMinuteOfALostCommand) {
     while (primary.state(valve) == FlowState::admitted) run_for(10ms);
     command(primary);
     run_for(3s);
-    valve_alive = true;
-    run_for(20s);
     EXPECT_EQ(primary.state(valve), FlowState::degraded);
-    run_for(35s);
+    valve_alive = true;
+    run_for(10s);
     EXPECT_EQ(primary.state(valve), FlowState::admitted);
 }
 
@@ -409,17 +408,17 @@ struct Openings : testing::Test, Bench {
 
 TEST_F(Openings, HoldTheFirstCommandUntilTheValveHasAnswered) {
     EXPECT_THAT(wait(), testing::AllOf(testing::Gt(0ms), testing::Le(100ms)));
+    EXPECT_EQ(gateways[0].openings.size(), 1);
     run_for(5s);
-    ASSERT_EQ(gateways[0].commands.size(), 1);
-    EXPECT_LT(gateways[0].commands[0].payload.size(), min_payload_bytes);
+    EXPECT_TRUE(gateways[0].commands.empty());
     EXPECT_TRUE(seat.results.empty());
 }
 
-TEST_F(Openings, ThatGetNoAnswerAreGivenUp) {
+TEST_F(Openings, ThatGetNoAnswerHoldTheFirstCommandNoLongerThanASecondAndAHalf) {
     valve_alive = false;
     EXPECT_THAT(wait(), testing::AllOf(testing::Ge(1400ms), testing::Le(1600ms)));
     run_for(5s);
-    EXPECT_EQ(gateways[0].commands.size(), 3);
+    EXPECT_TRUE(gateways[0].commands.empty());
     EXPECT_TRUE(seat.results.empty());
 }
 

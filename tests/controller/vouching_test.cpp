@@ -43,9 +43,10 @@ TEST_F(Vouching, AControllerThatHearsOfARestartWhileAGatewayIsOffTakesTheValveAg
     gateways[1].running = false;
     run_for(2s);
     report_life(1);
+    gateways[0].openings.clear();
     report_life(2);
     EXPECT_THAT(charges, testing::ElementsAre(false, true));
-    EXPECT_FALSE(is_cut_off(seat));
+    EXPECT_FALSE(gateways[0].openings.at(0).handling.cut_off);
     EXPECT_TRUE(is_cut_off(seat));
 }
 
@@ -61,6 +62,7 @@ TEST_F(Vouching, ARestartWhileAllGatewaysRunCostsNothingWhenOneGoesOffLater) {
 }
 
 TEST_F(Vouching, AControllerThatNeverHadAReceiptPassesForANewOneOnlyWhileItHearsTheValve) {
+    gateways[0].loses_commands = gateways[1].loses_commands = true;
     Seat& seat = add({valve});
     run_for(5s);
     seat.controller.subscribe(*this);
@@ -80,8 +82,7 @@ TEST_F(Vouching, ANewControllerNeedsNoMajority) {
     run_for(5s);
     seat.controller.take_over(valve);
     run_for(1s);
-    command(seat);
-    EXPECT_FALSE(gateways[0].commands.at(0).handling.cut_off);
+    EXPECT_FALSE(gateways[0].openings.at(0).handling.cut_off);
 }
 
 }  // namespace

@@ -7,6 +7,9 @@ namespace {
 // and a valve that is commanded faster than this is never sent an opening.
 constexpr Duration retry_gap = timing::prompt_proof + 50ms;
 static_assert(timing::opening_gap + 3 * retry_gap <= notice);
+// A hop forgets its doubts unless it is tried often. So after its warning, openings follow each other as retries do
+// for this long.
+constexpr Duration warning_memory = 10s;
 // A valve has this long to write its fence and answer its first opening.
 constexpr Duration first_answer_wait = 1500ms;
 
@@ -32,7 +35,8 @@ std::optional<DownlinkLease::Opening> DownlinkLease::take_due(Lookout& lookout) 
     // A valve whose lease has run out may be dead, and what is sent to it is tried until it expires.
     const bool has_lapsed = now >= lease_.end() && now - notice >= first_opening_;
     const Duration least_gap = has_lapsed ? timing::opening_gap : retry_gap;
-    if (!lookout.passed(std::max(lease_.heard() + timing::opening_gap, last_sent_ + least_gap))) return std::nullopt;
+    const Instant stale = now < warned_at_ + warning_memory ? now : lease_.heard() + timing::opening_gap;
+    if (!lookout.passed(std::max(stale, last_sent_ + least_gap))) return std::nullopt;
     const bool is_retry = !has_lapsed && now >= lease_.heard() + timing::opening_gap + retry_gap;
     last_sent_ = now;
     first_opening_ = std::min(first_opening_, now);
@@ -43,13 +47,15 @@ std::optional<DownlinkLease::Opening> DownlinkLease::take_due(Lookout& lookout) 
 
 std::optional<Instant> DownlinkLease::take_lost(Lookout& lookout, Duration patience) {
     if (unanswered_.empty() || !lookout.passed(unanswered_.front() + patience)) return std::nullopt;
-    const Instant sent = unanswered_.front();
+    last_lost_ = unanswered_.front();
     unanswered_.pop_front();
-    return sent;
+    return last_lost_;
 }
 
 bool DownlinkLease::is_proven(Instant now) const {
-    return lease_.fresh(now) && (unanswered_.empty() || now < unanswered_.front() + retry_gap);
+    // A loss is counted only after the shortest trial would be over.
+    return lease_.fresh(now) && now >= last_lost_ + notice &&
+           (unanswered_.empty() || now < unanswered_.front() + retry_gap);
 }
 
 bool DownlinkLease::awaits_first_answer(Instant now) const {

@@ -29,13 +29,16 @@ public:
     /// The valve answered an opening at or after this instant. Returns false if none was waiting for an answer.
     bool on_answer(Instant reached);
 
+    /// A hop has warned that it loses frames.
+    void on_warning(Instant now) { warned_at_ = now; }
+
     /// The opening to send now, if one is due. Call it only while there is a way to send one.
     std::optional<Opening> take_due(Lookout& lookout);
     /// When an opening was sent that has had no answer in this `patience`. Each is returned once.
     std::optional<Instant> take_lost(Lookout& lookout, Duration patience);
 
     [[nodiscard]] const Lease& lease() const { return lease_; }
-    /// Whether a promise may begin: the proof is fresh, and no opening seems to have been lost.
+    /// Whether a promise may begin: the proof is fresh, and no opening seems to have been lost lately.
     [[nodiscard]] bool is_proven(Instant now) const;
     /// Whether the first openings since `start` have had neither an answer nor the time for one.
     [[nodiscard]] bool awaits_first_answer(Instant now) const;
@@ -43,6 +46,8 @@ public:
 private:
     Lease lease_;
     Instant last_sent_ = long_ago;  ///< A command or an opening.
+    Instant last_lost_ = long_ago;  ///< When that opening was sent.
+    Instant warned_at_ = long_ago;
     Instant first_opening_ = never;
     std::deque<Instant> unanswered_;  ///< When each was sent, oldest first.
     std::uint8_t number_ = 0;

@@ -208,6 +208,7 @@ void ValveFlow::on_proof(const Proof& proof) {
     heard(proof);
     if (const auto verdict = proof.path ? proof.path->verdict : proof.verdict)
         set_unreadable(verdict == commands_unreadable);
+    if (proof.weak_hop) downlink_.on_warning(around().now);
     if (proof.verdict == opening_answered) on_answer(proof);
     if (proof.watchdog) on_watchdog(proof.sent_after, *proof.watchdog);
     if (!proof.path) return;

@@ -134,13 +134,14 @@ void Valve::on_command(Instant now, Message command, Meaning meaning, GuessRatio
 }
 
 bool Valve::repeats_opening(const Message& command) const {
-    const Serial term = term_of(command.serial);
-    return command.payload.size() == opening_bytes && command.serial < next_serial_ && term == term_of(next_serial_) &&
-           (!command.unvouched || term == obeyed_term_);
+    return command.payload.size() == opening_bytes && command.serial < next_serial_ &&
+           term_of(command.serial) == term_of(next_serial_);
 }
 
 void Valve::answer_opening(Instant now, const Message& opening) {
+    if (opening.unvouched && term_of(opening.serial) != obeyed_term_) return refuse_term(now, opening);
     if (now > opening.expires) return context_.drops.on_drop(flow_.id, DropReason::late_at_handover);
+    obeyed_term_ = term_of(opening.serial);
     reporter_.send_heartbeat(now, next_serial_, {.verdict = opening_answered}, {.urgent = opening.urgent});
     if (reporter_.wants_company(now)) report(now);
 }

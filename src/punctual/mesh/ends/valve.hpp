@@ -48,7 +48,7 @@ private:
     /// Whether its controller is sure to be no earlier than any that the valve has obeyed.
     [[nodiscard]] bool is_in_order(const Message& command) const;
     void refuse_term(Instant now, const Message& command);
-    /// Whether it is an opening of the term whose commands the valve would obey now. That changes nothing here.
+    /// Whether the command is an opening of the term that the valve has already taken up. It uses no serial.
     [[nodiscard]] bool repeats_opening(const Message& command) const;
     void answer_opening(Instant now, const Message& opening);
     Fence write_fence(Serial serial);
