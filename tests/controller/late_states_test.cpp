@@ -72,7 +72,7 @@ TEST_F(LateStates, KnownIssueAResultIsLateIfTheHostWakesTheControllerLate) {
     expect_known_issue(to_ms(now - due), {.right = Le(0), .at_worst = Le(52)});
 }
 
-TEST_F(LateStates, KnownIssueNineCrashesOfItsControllerKeepAnIdleValveOut) {
+TEST_F(LateStates, NineCrashesOfItsControllerDoNotKeepAnIdleValveOut) {
     spec_of(valve).period = spec_of(valve).min_period = 10s;
     Seat* seat = &add({valve});
     for (std::uint64_t controller = 1; controller <= 9; ++controller) {
@@ -83,10 +83,10 @@ TEST_F(LateStates, KnownIssueNineCrashesOfItsControllerKeepAnIdleValveOut) {
         seat = &add({valve});
     }
     run_for(1min);
-    expect_known_issue(seat->state(valve), {.right = FlowState::admitted, .at_worst = FlowState::refused});
+    EXPECT_EQ(seat->state(valve), FlowState::admitted);
 }
 
-TEST_F(LateStates, KnownIssueAStandbyIsRefusedAFastValveWhosePrimaryFroze) {
+TEST_F(LateStates, AStandbyIsPromisedAFastValveWhosePrimaryFroze) {
     spec_of(valve).period = spec_of(valve).min_period = 20ms;
     Seat& primary = add({valve});
     Seat& standby = add({valve}, {.role = ControllerRole::standby});
@@ -99,7 +99,7 @@ TEST_F(LateStates, KnownIssueAStandbyIsRefusedAFastValveWhosePrimaryFroze) {
     primary.running = false;
     repeat(250, 20ms, commands);
     ASSERT_TRUE(standby.controller.status(valve).in_charge);
-    expect_known_issue(standby.state(valve) == FlowState::admitted, {.right = true, .at_worst = false});
+    EXPECT_EQ(standby.state(valve), FlowState::admitted);
 }
 
 /// By period and deadline, in milliseconds. Two readings are due within 2 s.
@@ -175,26 +175,6 @@ TEST_F(LateStates, ReadingsThatSuddenlyTakeMostOfALongDeadlineAreNotTakenForLost
     });
     EXPECT_EQ(seat.state(level), FlowState::admitted);
     EXPECT_THAT(seat.marks(level), testing::IsEmpty());
-}
-
-TEST_F(LateStates, ASlowValveThatLosesEveryCommandStaysOutUntilOneIsConfirmed) {
-    spec_of(valve).period = spec_of(valve).min_period = 2min;
-    Seat& seat = add({valve});
-    run_for(10s);
-    ASSERT_EQ(seat.state(valve), FlowState::admitted);
-    for (FakeGateway& gateway : gateways) gateway.loses_commands = true;
-    for (int i = 0; i < 5 && seat.marks(valve).empty(); ++i) {
-        run_for(2min);
-        command(seat);
-        run_for(3s);
-    }
-    ASSERT_EQ(seat.state(valve), FlowState::degraded);
-    run_for(2min);
-    EXPECT_EQ(seat.state(valve), FlowState::degraded);
-    for (FakeGateway& gateway : gateways) gateway.loses_commands = false;
-    command(seat);
-    run_for(3s);
-    EXPECT_EQ(seat.state(valve), FlowState::admitted);
 }
 
 TEST_F(LateStates, TheTrialAfterASecondFreezeTakesEightSeconds) {

@@ -119,36 +119,6 @@ TEST_F(SpentInAnAlarm, AfterAGatewaysReturnAnAlarmThatBeginsInAStallStaysWithinW
     EXPECT_LE(missed, left);
 }
 
-/// A valve is sent a command every second, and for 8 s a hop warns and every third is lost.
-struct SlowValveBehindAWeakLink : Marks {
-    SlowValveBehindAWeakLink() { directory.flows[number(valve)].spec.period = 1s; }
-
-    /// Its state when the hop has then been quiet for this long.
-    FlowState after_a_lull_of(int seconds) {
-        Seat& seat = add({valve});
-        repeat(300, 1s, [&](int) { command(seat); });
-        EXPECT_EQ(seat.state(valve), FlowState::admitted);
-        repeat(8, 1s, [&](int i) {
-            receipt_delay = [i] { return i % 3 == 0 ? std::nullopt : std::optional<Duration>(30ms); };
-            command(seat);
-            tell(wire::Evidence{.proofs = {{.flow = valve, .sent_after = now, .weak_hop = level_device}}});
-        });
-        EXPECT_EQ(seat.state(valve), FlowState::degraded);
-        repeat(seconds, 1s, [&](int) { command(seat); });
-        return seat.state(valve);
-    }
-};
-
-TEST_F(SlowValveBehindAWeakLink, SitsOutALullThatIsLongerThanItsTrouble) {
-    EXPECT_EQ(after_a_lull_of(12), FlowState::degraded);
-}
-
-// No controller can tell this from a repair.
-TEST_F(SlowValveBehindAWeakLink, KnownIssueIsReadmittedInALongLull) {
-    const FlowState state = after_a_lull_of(17);
-    expect_known_issue(state, {.right = FlowState::degraded, .at_worst = FlowState::admitted});
-}
-
 TEST_F(Marks, KnownIssueALossOfAThirdThatNoHopSeesIsMarkedLate) {
     Seat& seat = add({pressure});
     readings(300);

@@ -90,7 +90,10 @@ struct CrossedTakeovers : SplitControllers {
         earlier.controller.subscribe(gains);
         laters_term = term_of(next_serial[valve]);
     }
-    bool valve_went_back() { return gains.count == 0 && term_of(next_serial[valve]) != laters_term; }
+    /// The later controller may open the valve in a new round. Its rank, which comes from its instance, is the same.
+    bool valve_went_back() {
+        return gains.count == 0 && (term_of(next_serial[valve]) - laters_term) % (Serial{1} << rank_bits) != 0;
+    }
 
     Gains gains;
     Seat& first = add({valve});

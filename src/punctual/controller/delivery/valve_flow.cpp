@@ -523,8 +523,10 @@ void ValveFlow::review_openings(Lookout& lookout) {
         put_uint(opening.payload, due->number, opening_bytes);
         hand_over(opening);
     }
-    while (const auto sent = downlink_.take_lost(lookout, longest_wait(spec()) + receipt_wait))
-        count_opening_lost(*sent);
+    while (const auto sent = downlink_.take_lost(lookout, longest_wait(spec()) + receipt_wait)) {
+        // One that a silent valve or an outdated file explains says nothing of the path.
+        if (around().now < lease().end() && !unreadable_) count_opening_lost(*sent);
+    }
 }
 
 std::optional<RoutesDown::Choice> ValveFlow::review_route() {
