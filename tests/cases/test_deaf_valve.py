@@ -1,7 +1,6 @@
 """Valves that are seldom commanded hear nothing for a minute, but are still heard."""
 import csv
 
-from known_issue import below, expect_known_issue
 from lesser_flows import COLUMNS
 from program import ProgramTest
 
@@ -34,7 +33,7 @@ class DeafValves(ProgramTest):
             self.assertEqual([at for at in admissions if DEAF_FROM_S + 2 < at < DEAF_UNTIL_S], [])
             self.assertEqual(changes[-1][1], "admitted")
 
-    def test_known_issue_a_deaf_valve_is_marked_within_two_seconds(self) -> None:
+    def test_a_deaf_valve_is_marked_within_two_seconds(self) -> None:
         marks = [next((at for at, state in changes if state == "degraded" and at > DEAF_FROM_S), DEAF_UNTIL_S)
                  for changes in self.runs if changes[0][1] == "admitted" and changes[0][0] < DEAF_FROM_S]
-        expect_known_issue(max(marks) - DEAF_FROM_S, right=below(2), at_worst=below(3))
+        self.assertLess(max(marks) - DEAF_FROM_S, 2)
