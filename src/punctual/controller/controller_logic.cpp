@@ -166,16 +166,19 @@ void Controller::Logic::handle(GatewayLink& from, const wire::Evidence& evidence
     flows.prefetch(evidence.arrivals);
     for (const Arrival& arrival : evidence.arrivals) {
         if (control::Flow* found = unless_replaced(flows.find(arrival.flow), from, around.roster)) {
-            around.outages.came_by(around.now, found->spec().device, from.gateway);
+            around.outages.came_by(around.now, found->spec().device, from.gateway, arrival.sent_after);
             found->on_arrival(from.gateway, arrival);
             flows.review(*found);
         }
     }
-    for (const Proof& proof : evidence.proofs) {
+    for (Proof proof : evidence.proofs) {
+        // A warning has no date of its own, and stands from when it is taken.
+        if (proof.sent_after < around.now - timing::notice) proof.weak_hop.reset();
         if (control::Flow* found = unless_replaced(flows.find(proof.flow), from, around.roster)) {
-            // A gateway that is not ready carries no device, though it may overhear one.
-            if (from.ready || around.gateway_of(found->spec().device) == nullptr)
-                around.outages.came_by(around.now, found->spec().device, from.gateway);
+            // A gateway that is not ready carries no device, though it may overhear one. One that has just
+            // woken has yet to say whether it is ready.
+            if ((from.ready && from.is_pulsing(around.now)) || around.gateway_of(found->spec().device) == nullptr)
+                around.outages.came_by(around.now, found->spec().device, from.gateway, proof.sent_after);
             if (proof.boot)
                 around.roster.on_boot_report(around.now, found->spec().device, *proof.boot, proof.sent_after);
             found->on_proof(proof);

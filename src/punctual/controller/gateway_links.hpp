@@ -54,7 +54,8 @@ struct GatewayLink {
     /// Nothing has come for so long that nothing is to be expected.
     [[nodiscard]] bool dead(Instant now) const { return now - pulse_at > 1500ms; }
     /// It has not missed two pulses running.
-    [[nodiscard]] bool prompt(Instant now) const { return answering(now) && now - pulse_at < 250ms; }
+    [[nodiscard]] bool is_pulsing(Instant now) const { return now - pulse_at < 250ms; }
+    [[nodiscard]] bool prompt(Instant now) const { return answering(now) && is_pulsing(now); }
     [[nodiscard]] bool working(Instant now) const { return ready && prompt(now); }
 };
 

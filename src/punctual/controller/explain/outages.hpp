@@ -22,10 +22,13 @@ struct Outage {
 /// that are missed, since fast flows are marked before the gateway's state changes.
 class Outages {
 public:
-    /// Something of the device's has come through this gateway.
-    void came_by(Instant now, Address device, Address gateway) {
+    /// Something that the device `sent` then has come through this gateway. A gateway that was frozen, cut off or short
+    /// of a disk passes on what it has held, long after the device has left it, so only the newest message counts.
+    void came_by(Instant now, Address device, Address gateway, Instant sent) {
         if (number(device) >= devices_.size()) devices_.resize(number(device) + std::size_t{1});
         Carried& carried = devices_[number(device)];
+        if (sent < carried.newest) return;
+        carried.newest = sent;
         if (carried.by == gateway) return;
         carried.before = {std::exchange(carried.by, gateway), now};
     }
@@ -42,6 +45,7 @@ private:
     using Moment = std::pair<Address, Instant>;
     struct Carried {
         Address by = broadcast;
+        Instant newest = long_ago;           ///< When the device sent what last came by that gateway.
         Moment before{broadcast, long_ago};  ///< The gateway that it left, and when.
         Moment lost{broadcast, long_ago};    ///< An outage's gateway and start.
     };
