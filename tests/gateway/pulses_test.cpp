@@ -60,6 +60,22 @@ TEST(Pulses, TellOfAStepOnlyIfMostClocksTookIt) {
     EXPECT_LT(abs(steps[0].by - 1h), 10ms);
 }
 
+TEST(Pulses, TellOfSmallStepsTooAndThoseDoNotPushALargeOneOut) {
+    Cluster cluster(3);
+    const auto step_all = [&](Duration by) {
+        for (const std::size_t gateway : {0, 1, 2}) cluster[gateway].clock_step += by;
+        cluster.run_for(2s);
+    };
+    cluster.run_for(1min);
+    EXPECT_THAT(cluster.pulses.at(0).date_steps, ::testing::IsEmpty());
+    step_all(3s);
+    for (int i = 0; i < 20; ++i) step_all(20ms);
+    const std::vector<wire::DateStep>& steps = cluster.pulses.at(0).date_steps;
+    ASSERT_EQ(steps.size(), 9);
+    EXPECT_LT(abs(steps.front().by - 3s), 10ms);
+    EXPECT_LT(abs(steps.back().by - 20ms), 2ms);
+}
+
 TEST(Pulses, StillTellOfAStepOnceEveryGatewayHasRestarted) {
     Cluster cluster(3);
     for (const std::size_t gateway : {0, 1, 2}) cluster[gateway].clock_step = 3s;

@@ -9,10 +9,14 @@ namespace {
 
 /// It takes this many to outvote one that is wrong.
 constexpr std::size_t enough_clocks = 3;
-constexpr Duration least_step = 100ms;
+/// Two copies of a reading are matched across a smaller step without knowing of it.
+constexpr Duration large_step = 100ms;
+/// A clock that is being slewed moves by less between two pings.
+constexpr Duration least_step = 1ms;
 /// The mesh keeps a reading for less, and peers follow a step within a few of their pings.
 constexpr Duration reading_life = 5s;
-constexpr std::size_t remembered_steps = 8;
+/// Of large steps, and as many of small ones, so that a clock that wavers does not push a large step out.
+constexpr std::ptrdiff_t remembered_steps = 8;
 
 Duration offset_of(UtcTime utc, Instant at) { return utc.time_since_epoch() - at.time_since_epoch(); }
 
@@ -57,7 +61,7 @@ bool PlantClock::update(Instant now, const Ring& ring) {
         for (const auto& [from, to] : peer->pong.former_dates)
             peers_formers_.push_back({at, offset_of(from, at), to - from});
     }
-    const bool had_compared = std::exchange(compared_, true);
+    const std::optional<Instant> last_update = std::exchange(compared_at_, now);
     std::ranges::sort(peers, std::greater{}, [](const Ring::Member* peer) { return peer->pong.ping_sent_at; });
     std::vector<Reckoning> samples{own_reckoning(now)};
     // After a pause or a partition nobody answers, but what they said last still holds.
@@ -78,14 +82,23 @@ bool PlantClock::update(Instant now, const Ring& ring) {
     distances.reserve(samples.size());
     for (const Reckoning sample : samples) distances.push_back(std::chrono::abs(sample.offset - offset) + sample.error);
     std::ranges::sort(distances);
-    const bool has_stepped = std::chrono::abs(offset - last) > least_step;
-    if (has_stepped) formers_.push_back({now, last});
-    if (had_compared && has_stepped) {
-        if (steps_.size() == remembered_steps) steps_.erase(steps_.begin());
-        steps_.push_back({utc(now), offset - last});
-    }
+    const Duration moved = std::chrono::abs(offset - last);
+    if (moved > large_step) formers_.push_back({now, last});
+    // The median is off by no more than the worst sample is, both now and at the last update.
+    const Duration noise = std::ranges::max(samples, {}, &Reckoning::error).error;
+    const Duration doubt = noise + std::exchange(noise_, noise) + scaled(now - last_update.value_or(now), drift_);
+    const bool has_stepped = last_update && moved > std::clamp(doubt, least_step, large_step);
+    if (has_stepped) note({utc(now), offset - last});
     reckoning_ = {offset, distances[distances.size() / 2]};
-    return had_compared && has_stepped;
+    return has_stepped;
+}
+
+void PlantClock::note(const wire::DateStep& step) {
+    const auto is_large = [](const wire::DateStep& one) { return std::chrono::abs(one.by) > large_step; };
+    const auto is_alike = [&](const wire::DateStep& other) { return is_large(other) == is_large(step); };
+    if (std::ranges::count_if(steps_, is_alike) >= remembered_steps)
+        steps_.erase(std::ranges::find_if(steps_, is_alike));
+    steps_.push_back(step);
 }
 
 }  // namespace punctual

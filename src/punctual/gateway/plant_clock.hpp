@@ -39,7 +39,7 @@ public:
     [[nodiscard]] Duration error() const { return reckoning_.error; }
     /// The same, or nothing until a peer's clock has been heard.
     [[nodiscard]] std::optional<Duration> known_error() const {
-        return compared_ ? std::optional(error()) : std::nullopt;
+        return compared_at_ ? std::optional(error()) : std::nullopt;
     }
     /// What the time would be now by each reckoning that this gateway has left in the last few seconds.
     [[nodiscard]] std::vector<wire::TimeSpan> former_dates(Instant now) const;
@@ -55,11 +55,13 @@ private:
     };
 
     [[nodiscard]] Reckoning own_reckoning(Instant now) const;
+    void note(const wire::DateStep& step);
 
     const WallClock& own_;
     double drift_;
     Reckoning reckoning_;
-    bool compared_ = false;
+    std::optional<Instant> compared_at_;  ///< When it last took its peers' clocks into account.
+    Duration noise_{};                    ///< The largest error with which it read one of them then.
     std::vector<wire::DateStep> steps_;
     std::vector<Former> formers_;
     std::vector<Former> peers_formers_;
