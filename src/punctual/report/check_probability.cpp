@@ -11,7 +11,9 @@ constexpr double implausible = 1e-9;
 /// In a steady stretch, only so many marks excuse the misses before them.
 constexpr std::size_t free_marks = 3;
 
-/// The chance of `misses` or more among `total` independent messages. Terms past the 500th add nothing that counts.
+}  // namespace
+
+// Terms past the 500th add nothing that counts.
 double binomial_tail(std::uint64_t total, std::uint64_t misses, double chance) {
     const auto n = static_cast<double>(total);
     if (static_cast<double>(misses) <= n * chance) return 1;
@@ -26,8 +28,6 @@ double binomial_tail(std::uint64_t total, std::uint64_t misses, double chance) {
     }
     return sum;
 }
-
-}  // namespace
 
 void check_probability(FlowCase& flow, Breaches& breaches) {
     const FlowSpec& spec = flow.flow.spec;

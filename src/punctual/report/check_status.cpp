@@ -143,6 +143,8 @@ void check_status(const FlowCase& flow, Breaches& breaches) {
     check_noticed(flow, cuts, "its device", breaches);
     check_noticed(flow, clipped_union(flow.blackouts.dark, flow.blackouts.deaf, flow.scenario), "the gateways",
                   breaches);
+    if (flow.flow.spec.direction == Direction::down)
+        check_noticed(flow, clipped_union(flow.events.deaf_spells, {}, flow.scenario), "its way down", breaches);
     check_transitions(flow, lives, breaches);
     check_decided(flow, lives, cuts, breaches);
     check_reasons(flow, breaches);

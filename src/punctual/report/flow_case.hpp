@@ -19,6 +19,9 @@ inline constexpr Duration receipt_wait = 1s;
 /// The time allowed for news to reach the controller's application.
 inline constexpr Duration telling = 250ms;
 
+/// The chance of `misses` or more among `total` independent messages.
+double binomial_tail(std::uint64_t total, std::uint64_t misses, double chance);
+
 /// What became of one message that was sent.
 struct Fate {
     bool promised = false;

@@ -26,7 +26,8 @@ Counts& Counts::operator+=(const Counts& other) {
     return *this;
 }
 
-Judge::Judge(const Scenario& scenario) : scored_(scored_span(scenario)), steady_(steady_stretches(scenario)) {
+Judge::Judge(const Directory& directory, const Scenario& scenario)
+    : scored_(scored_span(scenario)), steady_(steady_stretches(scenario)), cut_antennas_(directory, scenario) {
     findings_.moment_length = 100ms * std::chrono::ceil<std::chrono::hours>(scenario.duration).count();
     findings_.timeline.resize(static_cast<std::size_t>((scenario.duration - 1us) / findings_.moment_length) + 1);
 }
@@ -37,6 +38,7 @@ void Judge::hear(FlowCase& flow, const FlowDrops& drops) {
     check_relapses(flow, steady_, findings_.breaches);
     check_status(flow, findings_.breaches);
     check_offered(flow, findings_.breaches);
+    cut_antennas_.hear(flow);
 
     FlowFindings& found = findings_.flows.emplace_back();
     found.alarmed = !flow.events.alarms.empty();
@@ -164,6 +166,7 @@ Findings Judge::conclude() && {
                                            to_ms(alike.period)),
                                "{:.4f} on time", 1 - missed / judged);
     }
+    cut_antennas_.conclude(findings_.breaches);
     findings_.loops = loops_.size();
     findings_.loops_held = loops_.size() - lost_loops_.size();
     return std::move(findings_);

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "punctual/report/cut_antennas.hpp"
 #include "punctual/report/findings.hpp"
 #include "punctual/report/flow_case.hpp"
 
@@ -10,7 +11,7 @@ namespace punctual::report {
 /// Checks a run's flows one at a time, and adds up what they show.
 class Judge {
 public:
-    explicit Judge(const Scenario& scenario);
+    Judge(const Directory& directory, const Scenario& scenario);
 
     /// Call for each flow, in the directory's order.
     void hear(FlowCase& flow, const FlowDrops& drops);
@@ -33,6 +34,7 @@ private:
 
     Span scored_;
     Spans steady_;
+    CutAntennas cut_antennas_;
     Findings findings_;
     std::vector<ClassTotals> classes_;  ///< In the order of their first flows.
     std::map<FlowClass, std::size_t> class_places_;

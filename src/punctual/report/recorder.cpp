@@ -80,7 +80,7 @@ private:
     [[nodiscard]] report::Findings judge(const Scenario& scenario) const {
         const Directory& directory = plant_.directory;
         const report::Blackouts blackouts = report::blackouts_of(directory, scenario);
-        report::Judge judge(scenario);
+        report::Judge judge(directory, scenario);
         for (std::size_t i = 0; i < directory.flows.size(); ++i) {
             const FlowId id = directory.flows[i].spec.id;
             report::FlowCase flow{directory.flows[i], scenario, blackouts, events_of(directory, scenario, i)};

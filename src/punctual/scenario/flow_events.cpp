@@ -3,12 +3,6 @@
 #include <algorithm>
 
 namespace punctual {
-namespace {
-
-constexpr double cut_off_db = 100;
-
-}  // namespace
-
 Spans joined(Spans spans) {
     std::ranges::sort(spans, {}, &Span::from);
     Spans whole;
@@ -42,6 +36,8 @@ FlowEvents events_of(const Directory& directory, const Scenario& scenario, std::
         if (names_device(std::get_if<event::PowerOff>(&event.what))) found.stops.push_back(span);
         if (names_device(std::get_if<event::Pause>(&event.what))) found.stops.push_back(span);
         if (names_device(obstruct) && obstruct->loss_db >= cut_off_db) found.cut_offs.push_back(span);
+        const auto* loss = std::get_if<event::Loss>(&event.what);
+        if (names_device(loss) && loss->drop >= 1) found.deaf_spells.push_back(span);
     }
     return found;
 }

@@ -14,6 +14,9 @@ Spans joined(Spans spans);
 inline constexpr Duration closing_silence = 3s;
 inline TrueTime end_of_sending(const Scenario& scenario) { return TrueTime{scenario.duration - closing_silence}; }
 
+/// A device or gateway behind this much extra loss is cut off.
+inline constexpr double cut_off_db = 100;
+
 struct Pace {
     Span span;
     Duration period{};
@@ -23,8 +26,9 @@ struct Pace {
 struct FlowEvents {
     Spans opens;
     std::vector<Pace> alarms;
-    Spans stops;     ///< Its device is off or paused.
-    Spans cut_offs;  ///< Its device is behind 100 dB or more.
+    Spans stops;        ///< Its device is off or paused.
+    Spans cut_offs;     ///< Its device is behind 100 dB or more.
+    Spans deaf_spells;  ///< Its device loses every frame that it would receive.
 
     /// A flow that no event opens is open throughout.
     [[nodiscard]] Spans lives() const { return opens.empty() ? Spans{{TrueTime{}, end_of_time}} : opens; }
