@@ -38,6 +38,8 @@ public:
     std::optional<Instant> take_lost(Lookout& lookout, Duration patience);
 
     [[nodiscard]] const Lease& lease() const { return lease_; }
+    /// When the last opening that was lost had been sent.
+    [[nodiscard]] Instant last_lost() const { return last_lost_; }
     /// Whether a promise may begin: the proof is fresh, and no opening seems to have been lost lately.
     [[nodiscard]] bool is_proven(Instant now) const;
     /// Whether the first openings since `start` have had neither an answer nor the time for one.
@@ -46,7 +48,7 @@ public:
 private:
     Lease lease_;
     Instant last_sent_ = long_ago;  ///< A command or an opening.
-    Instant last_lost_ = long_ago;  ///< When that opening was sent.
+    Instant last_lost_ = long_ago;
     Instant warned_at_ = long_ago;
     Instant first_opening_ = never;
     std::deque<Instant> unanswered_;  ///< When each was sent, oldest first.
