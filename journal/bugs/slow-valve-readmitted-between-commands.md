@@ -5,4 +5,5 @@
 - **Cause.** The wait for a confirmed command ended after 45 s, whatever had lost the last one.
 - **Fix.** That holds only if an outage or bad luck explains the loss. After two commands in a row are lost while the valve is heard and has a way, it waits for a confirmed one, or for two periods if none is sent.
 - **Cost.** Such a valve returns with its first command after the repair, which may be more than a minute later.
-- **Test.** `LateStates.ASlowValveThatLosesEveryCommandStaysOutUntilOneIsConfirmed`.
+- **Since then,** [openings](../downlink-lease.md) have replaced this rule, and the valve needs no command to return.
+- **Test.** `SlowValve.StaysOutUntilItIsReachedAndThenNeedsNoCommandToReturn`.

@@ -6,4 +6,5 @@
 **Cause:** a valve that has missed waits for a later command's receipt, for up to two periods, however long those are.
 **Fix:** it waits for at most 45 s after its last command. It must still be heard, and have its budget.
 **Cost:** a slow valve that is heard but can't be reached is admitted until its next command misses.
-**Test:** `Valve.ThatIsSeldomMovedIsBackWithinAMinuteOfALostCommand`.
+**Since then,** [openings](../downlink-lease.md) have replaced this rule.
+**Test:** `Valve.ThatIsSeldomMovedIsBackSoonAfterALostCommand`.
