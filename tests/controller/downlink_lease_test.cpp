@@ -118,12 +118,12 @@ TEST_P(SlowValveBehindAWeakHop, StaysOutForAsLongAsItsOpeningsAreLost) {
     lose_an_opening();
     run_for(1200ms);
     ASSERT_EQ(seat->state(valve), FlowState::degraded);
-    // The hop warns only of every tenth loss.
+    // The hop warns only of every eighth loss, which is at most 8 s apart.
     for (int loss = 1; loss <= 60; ++loss) {
         await_opening();
         await_opening();
         lose_an_opening();
-        if (loss % 10 == 0) warn();
+        if (loss % 8 == 0) warn();
     }
     EXPECT_EQ(seat->marks(valve).size(), 1);
     EXPECT_EQ(seat->state(valve), FlowState::degraded);
