@@ -24,7 +24,7 @@ have cost more than they earned, or there is any other trouble. It is admitted w
 | after a mark | 1 s, or 3 s if its misses failed the test, and up to 5 s if they have gone on for that long. A mark lasts 2 s in any case |
 | after a **relapse**: a mark within a minute of its return, or before the last one's misses are paid for | 8 s, then 16 s, then 32 s. Until a minute after the first mark, the second one's trial is at least 1.5 times the time between them, up to 15 s, or 30 s if both were for silence |
 | of a flow slower than 125 ms, if misses still follow messages on time | up to 8 s, but no more than half the time that it has lost |
-| of such a flow, after a weak link | half as long as its links have been weak since its trouble began, up to 16 s. For a valve slower than 300 ms, twice as long as they have been weak, up to the same |
+| of such a flow, after a weak link | half as long as its links have been weak since its trouble began, up to 16 s. |
 | of such a flow, if another outage would leave too little budget to return with | four times its longest lull, but no more than half the time that it has lost |
 | of a flow whose allowance is used up | four times its longest lull |
 
@@ -33,7 +33,7 @@ A trial of the first three rows ends sooner once the flow has earned what it owe
 A trial is given air like a promise, unless it would take over 15% of a radio's time: that flow has it in spare room. One that fails even so goes on in spare room for its own length before its next turn.
 A gateway that comes, a change of the plant, or the start or end of an alarm that more than doubles the flow's pace wipes out its relapses and lulls.
 A sensor whose serials show that it froze or restarted during its mark gets its allowance back.
-A valve that has missed needs a receipt for a later command, unless it is sent none for two periods or for 45 s. Likewise, a sensor needs a reading on time after two losses running, or after one was withheld from a slow listener.
+A valve that has missed needs a receipt for a later command, or an answer to a later [opening](downlink-lease.md). Likewise, a sensor needs a reading on time after two losses running, or after one was withheld from a slow listener.
 
 ## Why it keeps `window`
 
@@ -137,7 +137,7 @@ whichever controller learns that it did not happen gives it back. If only assume
 | a sensor's outage | the readings that it lost, up to those of its last promised silence at its fastest rate |
 | a sensor's restart | that silence at its fastest rate, since no serial says how many it sent |
 | a sensor's change of controller | the old controller's escrow: 2 s at the fastest rate, since an alarm may have begun unheard. After `finish`, only the time from its last news until then. If the two have run at the same time, no more than the new one has lost |
-| a valve's takeover | the old controller's escrow: the commands in flight and those of 0.3 s, six at 100 ms. Only those in flight, two at least, if it was seen to stop. Its own account takes their place as soon as the two can hear each other |
+| a valve's takeover | the old controller's escrow: the commands in flight and those of 0.3 s (a quarter of the budget at most), six at 100 ms. Only those in flight, two at least or one for a slow valve, if it was seen to stop. Its own account takes their place as soon as the two can hear each other |
 
 | evidence | shows |
 |---|---|
