@@ -210,7 +210,7 @@ TEST_F(Commands, TheOnlyCommandOfANewControllerIsObeyedOnASlowFlashAfterAnOpenin
 TEST_F(Commands, AnOpeningMovesNothingAndDoesNotPutTheWatchdogOff) {
     join();
     relay(issued(100));
-    const Instant due = now + 3 * flow.period + flow.deadline;
+    const Instant due = now + default_watchdog(flow);
     run_for(flow.period);
     root->send_command(now, flow.id, 5 * serial_block, Payload(opening_bytes), now + flow.deadline, {});
     run_for(5s);
@@ -454,7 +454,7 @@ TEST_F(CrowdedReceipts, OfUrgentCommandsGoAtOnce) {
 
 class Watchdog : public Commands {
 protected:
-    [[nodiscard]] Duration patience() const { return 3 * flow.period + flow.deadline; }
+    [[nodiscard]] Duration patience() const { return 3 * flow.period + flow.deadline + 1s; }
 };
 
 TEST_F(Watchdog, FiresOnceForEachSilence) {

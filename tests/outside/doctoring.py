@@ -6,6 +6,7 @@ import unittest
 from collections.abc import Callable
 from pathlib import Path
 
+from check.changes import Lists
 from check.judge import judge
 
 FIRST, RESTARTED, STANDBY = (f"controllers/{name}.tsv" for name in (
@@ -28,6 +29,13 @@ class Doctoring(unittest.TestCase):
         cls.original = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
         with tarfile.open(cls.archive) as archive:
             archive.extractall(cls.original)
+        # The kept records' valves had watchdogs of three periods and D, which is shorter than today's default.
+        cls.plant = shutil.copytree(cls.plant, Path(cls.enterClassContext(tempfile.TemporaryDirectory())) / "plant")
+        lists = Lists(cls.plant)
+        for row in lists.flows.values():
+            watchdog_ms = 3 * float(row["period_ms"]) + float(row["deadline_ms"])
+            row["watchdog_ms"] = str(watchdog_ms) if row["direction"] == "down" else ""
+        lists.write(cls.plant)
 
     def setUp(self) -> None:
         self.record = Path(self.enterContext(tempfile.TemporaryDirectory())) / "record"

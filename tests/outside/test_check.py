@@ -56,7 +56,7 @@ class CheckTest(Doctoring):
         return next(line[3] for line in self.lines(FIRST) if (line[0], line[2]) == ("reading", READINGS))
 
     def test_every_promise_is_kept(self) -> None:
-        self.assertEqual(judge(PLANT, self.record).broken, {})
+        self.assertEqual(judge(self.plant, self.record).broken, {})
 
     def test_a_late_reading(self) -> None:
         self.doctor(FIRST, "reading", READINGS, lambda lines: [*lines[:-1], shifted(lines[-1], 120_001)])
@@ -93,7 +93,7 @@ class CheckTest(Doctoring):
             self.doctor(STANDBY, "status", READINGS, lambda lines: [
                 ["status", str(first), READINGS, "admitted", "none", "", "0"],
                 ["status", str(marked), READINGS, "degraded", "missing", "a reason", "0"]])
-            self.assertEqual([found for found in judge(PLANT, self.record).broken["silent"] if subject in found],
+            self.assertEqual([found for found in judge(self.plant, self.record).broken["silent"] if subject in found],
                              expected)
 
     def test_a_hopeless_flow_that_is_admitted_again_and_again(self) -> None:
@@ -173,14 +173,14 @@ class CheckTest(Doctoring):
         self.assert_caught("not_returned")
         self.doctor(STANDBY, "status", SLOW,
                     lambda lines: [*lines, ["status", str(micros(100)), SLOW, "admitted", "none", "", "0"]])
-        self.assertNotIn("not_returned", judge(PLANT, self.record).broken)
+        self.assertNotIn("not_returned", judge(self.plant, self.record).broken)
 
     def test_a_sensor_that_still_takes_its_marked_flow_for_admitted(self) -> None:
         self.add_a_calm("shed")
         self.doctor(RESTARTED, "status", SLOW, lambda lines: [])
         for word in "admitted", "degraded":
             self.doctor(f"devices/{SLOW_SENSOR}.tsv", "state", SLOW, lambda lines: [["state", "1", SLOW, word]])
-            self.assertEqual(SLOW in " ".join(judge(PLANT, self.record).broken["wrong_grant"]), word == "admitted")
+            self.assertEqual(SLOW in " ".join(judge(self.plant, self.record).broken["wrong_grant"]), word == "admitted")
 
     def test_a_revoked_client_that_still_reads(self) -> None:
         run = json.loads((self.record / "run.json").read_text())

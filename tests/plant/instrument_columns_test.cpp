@@ -41,7 +41,7 @@ TEST_F(InstrumentColumns, AnOlderListsOwnColumnsAreNoMistake) {
     EXPECT_EQ(to_text(format().variables()), "float[°C]");
     EXPECT_EQ(format().instrument().description, std::string(200, 'x') + "...");
     EXPECT_EQ(format().flow().payload_bytes, 5);
-    EXPECT_EQ(format().watchdog(), 850ms);
+    EXPECT_EQ(format().watchdog(), 1850ms);
     EXPECT_FALSE(format().fail_safe());
 }
 

@@ -47,7 +47,8 @@ def check_valve(record: Record, name: str, verdict: Verdict) -> None:
 
 def check_watchdog(record: Record, name: str, verdict: Verdict) -> None:
     device = record.flows[name]["device"]
-    patience = 3 * record.duration(name, "period_ms") + record.duration(name, "deadline_ms")
+    patience = (record.duration(name, "watchdog_ms") if record.flows[name].get("watchdog_ms")
+                else 3 * record.duration(name, "period_ms") + record.duration(name, "deadline_ms") + TAKEOVER)
     commands = [time for time, _ in record.devices.of("handed", name)]
     barks = [time for time, _ in record.devices.of("watchdog", name)]
     for last, following in pairwise([*commands, record.end]):

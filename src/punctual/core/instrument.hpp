@@ -81,7 +81,7 @@ inline constexpr Duration longest_takeover = 1s;
 /// The commands on either side of an unplanned takeover may be this far apart.
 inline Duration takeover_gap(const FlowSpec& flow) { return 2 * flow.period + flow.deadline + longest_takeover; }
 
-/// How long a valve waits for a command, unless its row says. Two commands in a row may be lost.
-inline Duration default_watchdog(const FlowSpec& flow) { return 3 * flow.period + flow.deadline; }
+/// How long a valve waits for a command, unless its row says. That covers a takeover and one lost command.
+inline Duration default_watchdog(const FlowSpec& flow) { return takeover_gap(flow) + flow.period; }
 
 }  // namespace punctual
