@@ -149,7 +149,8 @@ protected:
     std::size_t check_history(FlowId flow, RowKind kind) {
         std::vector<HistoryRow> rows;
         simulation->controller().act([&](ControlPort& port) {
-            port.history({.flow = flow, .kind = kind}, [&](const History& answer) { rows = answer.rows; });
+            port.history({.flow = flow, .kind = kind, .with_fail_safes = false},
+                         [&](const History& answer) { rows = answer.rows; });
         });
         simulation->run_for(5s);
         for (const HistoryRow& row : rows) {

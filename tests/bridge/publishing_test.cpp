@@ -20,7 +20,8 @@ public:
                 .state = state_,
                 .in_charge = opened && !rival_,
                 .vacant = !opened && !rival_,
-                .reachable = reachable};
+                .reachable = reachable,
+                .fail_safe = fail_safe};
     }
     [[nodiscard]] std::vector<GatewayStatus> gateways() const override { return {}; }
     void subscribe(ControlListener& listener) override { listeners_.push_back(&listener); }
@@ -40,6 +41,10 @@ public:
     void deliver(const Reading& reading) {
         for (ControlListener* listener : listeners_) listener->on_reading(reading);
     }
+    void fail_safe_to(double value) {
+        fail_safe = {valve, UtcTime{3s}, {}, format_of(listed_, valve).pack({value})};
+        for (ControlListener* listener : listeners_) listener->on_failed_safe(*fail_safe);
+    }
     void lose_to_rival() {
         rival_ = true;
         if (!opened) return;
@@ -53,6 +58,7 @@ public:
     Instant time{10s};
     bool opened = false;
     bool reachable = true;
+    std::optional<FailSafe> fail_safe;
 
 private:
     bool rival_ = false;
@@ -139,6 +145,39 @@ TEST_F(Writes, ThatGoOnKeepADeadValveOpenSoThatItIsMarked) {
         bank.release_idle_valves();
         EXPECT_EQ(port.opened, command > 0);
     }
+}
+
+TEST_F(Writes, GiveWayToTheFailSafeValueUntilTheValveObeysAgain) {
+    using testing::ElementsAre;
+    port.enter(FlowState::admitted);
+    port.open(valve);
+    ASSERT_EQ(write(), Refusal::none);
+    port.confirm(0);
+    std::array<std::uint16_t, 3> shown{};
+    port.fail_safe_to(2);
+    port.time += 1h;
+    ASSERT_EQ(bank.read(place_of(valve), shown), Refusal::none);
+    EXPECT_THAT(shown, ElementsAre(0x4000, 0, number(Quality::fail_safe)));
+    ASSERT_EQ(write(), Refusal::none);
+    port.confirm(1);
+    port.fail_safe.reset();
+    ASSERT_EQ(bank.read(place_of(valve), shown), Refusal::none);
+    EXPECT_THAT(shown, ElementsAre(0, 0, number(Quality::good)));
+}
+
+TEST(MqttPublisher, TellsOfAFailSafeActionAndKeepsItInTheStatusWhileItHolds) {
+    OneValve port;
+    std::map<std::string, std::string> last;
+    MqttPublisher publisher(
+        port, "p", [&](const MqttMessage& message) { last[message.topic] = message.text; }, [] { return UtcTime{5s}; },
+        [] { return ""; });
+    port.fail_safe_to(2);
+    const auto tells_of_it = testing::HasSubstr(R"("quality":"fail_safe","failed_safe_ms":3000,"value":2.0)");
+    EXPECT_THAT(last["p/fail_safe/PV-1.OUT"], tells_of_it);
+    EXPECT_THAT(last["p/status/PV-1.OUT"], tells_of_it);
+    port.fail_safe.reset();
+    publisher.renew();
+    EXPECT_THAT(last["p/status/PV-1.OUT"], testing::Not(tells_of_it));
 }
 
 TEST(MqttPublisher, LeavesNoPromiseWithTheBroker) {

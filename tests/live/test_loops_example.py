@@ -22,7 +22,7 @@ class LoopsExample(LiveTest):
         # The stand-in sensor's wave does not answer to the valve, so the PID runs to the end of its travel.
         def is_at_its_end() -> bool:
             pressure = eventually(lambda: self.readings("PT-1.PV"))[-1]["value"]
-            last = eventually(lambda: self.attempt("history", "PV-1.OUT"))[-1]
+            last = eventually(lambda: self.attempt("history", "--kind=commands", "PV-1.OUT"))[-1]
             return bool(last["issuer"] == "pid" and last["value"] == (0 if pressure > 50 else 100))
 
         eventually(is_at_its_end)

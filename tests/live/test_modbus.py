@@ -13,7 +13,7 @@ from unittest import mock
 from known_issue import equal_to, expect_known_issue
 from live_plant import FLOWS, GATEWAYS, LiveTest, children_of, eventually, state_of
 
-NONE, GOOD, DEGRADED, STALE, FAULT = range(5)
+NONE, GOOD, DEGRADED, STALE, FAULT, FAIL_SAFE = range(6)
 WRITES = "--allow-writes", "--high-word-first"
 
 
@@ -98,15 +98,16 @@ class Modbus(LiveTest):
         valve = addresses["PV-1.OUT"]
         eventually(lambda: self.write(valve, "42.5") == "" and self.look(valve)[:2] == (42.5, GOOD))
         self.await_quality(valve, STALE)
+        self.assertTrue(math.isnan(self.await_quality(valve, FAIL_SAFE)[0]))
         self.assertIn("Illegal data address", self.write(addresses["PT-1.PV"], "1"))
         self.assertIn("Illegal data address", self.write(valve + 1, "1"))
         self.assertEqual(self.ask(self.connect(), f"10 {valve:04x} 0002 04 7fc00000"), "9004")
 
         self.start("controller")
-        eventually(lambda: any(row["value"] != 42.5 for row in self.attempt("history", "PV-1.OUT")))
+        eventually(lambda: any(value != 42.5 for value in self.commands()))
         self.assertIn("Gateway path unavailable", self.write(valve, "7"))
         self.finish(server, interrupt=True)
-        self.assertNotIn(7, [row["value"] for row in self.attempt("history", "PV-1.OUT")])
+        self.assertNotIn(7, self.commands())
 
         reader = self.punctual("credential", "historian").strip()
         self.assertIn("may not command", self.punctual("modbus", "--access", reader, *WRITES, status=2))
@@ -129,7 +130,7 @@ class Modbus(LiveTest):
 
     def commands(self) -> list[float]:
         """In the order in which the valve would take them."""
-        rows = [row for row in self.attempt("history", "PV-1.OUT") if row["value"] is not None]
+        rows = [row for row in self.attempt("history", "--kind=commands", "PV-1.OUT") if row["value"] is not None]
         return [row["value"] for row in sorted(rows, key=lambda row: int(row["serial"]))]
 
     def test_writes_that_waited_out_a_pause_are_refused(self) -> None:

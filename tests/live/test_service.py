@@ -31,7 +31,7 @@ class Service(LiveTest):
         self.assertEqual(serials, sorted(set(serials)))
         payloads = {row["serial"]: row["payload"] for row in kept}
         self.assertEqual([payloads.get(row["serial"]) for row in seen], [row["payload"] for row in seen])
-        command = eventually(lambda: self.attempt("history", "PV-1.OUT"))[-1]
+        command = eventually(lambda: self.attempt("history", "--kind=commands", "PV-1.OUT"))[-1]
         self.assertEqual((command["value"], command["outcome"], command["issuer"]), (-42.5, "confirmed", "operator"))
         self.assertIn("neither a UTC time", self.punctual("history", "PT-2.PV", "--to", "2027-02-30", status=2))
 

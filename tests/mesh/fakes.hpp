@@ -77,12 +77,16 @@ struct Drops final : DropSink {
 struct GatewayLog final : RootListener {
     void on_arrival(Instant /*now*/, const Arrival& arrival) override { arrivals.push_back(arrival); }
     void on_proof(Instant /*now*/, const Proof& proof) override { proofs.push_back(proof); }
+    void on_fail_safes(Instant /*now*/, const std::vector<FailSafeEvidence>& actions) override {
+        fail_safe_reports.push_back(actions);
+    }
     void on_route_down(Instant /*now*/, FlowId /*flow*/, const std::optional<PathReport>& /*path*/,
                        Duration /*cost*/) override {}
     void on_serial_news(FlowId /*flow*/, Serial serial) override { serial_news.push_back(serial); }
 
     std::vector<Arrival> arrivals;
     std::vector<Proof> proofs;
+    std::vector<std::vector<FailSafeEvidence>> fail_safe_reports;
     std::vector<Serial> serial_news;
 };
 

@@ -40,6 +40,7 @@ public:
     /// its time, uncertainty and text.
     void ask(std::string_view label, const FlowEntry& flow, HistoryQuery query, bool timed) {
         query.flow = flow.spec.id;
+        query.with_fail_safes = false;  // tools/check_handovers.py checks those.
         const Instant asked = own_now();
         std::vector<std::string> rows;
         std::string doubt;

@@ -214,7 +214,7 @@ class CheckTest(Doctoring):
 
     def test_history_may_call_a_controller_silent_while_none_promises(self) -> None:
         self.say_that_the_controller_fell_silent(0)
-        self.assertEqual(judge(PLANT, self.record).broken, {})
+        self.assertEqual(judge(self.plant, self.record).broken, {})
 
     def test_history_with_a_command_that_nobody_sent(self) -> None:
         self.doctor_rows("commands", COMMANDS, lambda rows: [*rows, "0123456789:0:0:0:"])

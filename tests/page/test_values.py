@@ -31,3 +31,12 @@ class Values(PageTest):
         self.wait_for_text("#events", "Not known")
         self.browser.find_element(By.XPATH, "//*[@id='events']/button[contains(b, 'Not known')]").click()
         self.wait_for_text("#gateways", "not known")
+
+    def test_a_valve_that_has_failed_safe_says_so_until_it_is_commanded(self) -> None:
+        plant, state = SOURCE / "examples/instrument/plant", self.folder / "valve's state"
+        self.start("run", plant, "--state", state)
+        self.browser.get(self.live_view(plant, state) + "#flow=XV.OUT")
+        self.wait_for_text("#flow-values .not-good", "(false), and no command since")
+        self.start("controller", "--state", state)
+        self.wait_for_text("#flow-values", "Failed safe earlier at")
+        self.assertEqual(self.texts("#flow-values .not-good"), [])

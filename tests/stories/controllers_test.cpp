@@ -98,7 +98,8 @@ public:
     void on_command(Instant now, FlowId flow, const Payload& payload) override {
         program_->on_command(now, flow, payload);
     }
-    void on_watchdog(Instant now, FlowId /*flow*/) override {
+    void on_watchdog(Instant now, FlowId flow) override {
+        program_->on_watchdog(now, flow);
         fired_s_.push_back(to_seconds(clock_.when(now).time_since_epoch()));
     }
 
@@ -120,7 +121,7 @@ TEST_F(Controllers, AValvesWatchdogFiresWhateverStopsItsCommands) {
     begin(153s);
     end();
     for (const double stopped_s : {30, 60, 90, 120, 150}) {
-        const auto soon_after = [&](double at_s) { return at_s > stopped_s && at_s < stopped_s + 1; };
+        const auto soon_after = [&](double at_s) { return at_s > stopped_s + 1 && at_s < stopped_s + 2; };
         EXPECT_EQ(std::ranges::count_if(fired_s, soon_after), 1) << stopped_s;
     }
 }

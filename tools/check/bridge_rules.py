@@ -1,10 +1,11 @@
 """What docs/integration.md promises to a Modbus client and an MQTT subscriber."""
+import math
 from collections import Counter
 from itertools import pairwise
 
 import audit
 
-from check.bridged import DEGRADED, FAULT, GOOD, STALE
+from check.bridged import DEGRADED, FAIL_SAFE, FAULT, GOOD, STALE
 from check.plan import BROKER, MODBUS, MQTT
 from check.record import Record, Span, micros
 from check.verdict import Verdict
@@ -50,8 +51,10 @@ class BridgedFlow:
                 self.expect("modbus_age", age <= min(look.age, self.life if fresh else look.age),
                             f"{age} us old, with quality {look.quality} and age {look.age},", look.asked)
         recent = self.life + 2 * self.record.duration(self.name, "period_ms")
+        first_watchdog = min((time for time, _ in self.record.devices.of("watchdog", self.name)), default=math.inf)
         for look in self.record.bridged.blanks.get(self.name, []):
-            self.expect("modbus_wrong", look.quality == FAULT or (look.quality == STALE and look.age > recent),
+            self.expect("modbus_wrong", look.quality == FAULT or (look.quality == STALE and look.age > recent)
+                        or (look.quality == FAIL_SAFE and first_watchdog < look.answered),
                         f"no value, with quality {look.quality} and age {look.age},", look.asked)
         starts = [(end, end + audit.SHORTEST_MARK) for _, end in self.record.outages(MODBUS, "power_off")]
         self.check_marked(self.marked + starts, [look[:2] for look in self.looks if look.quality == GOOD],

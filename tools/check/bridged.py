@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 
 from check.plan import rows_of
 
-NONE, GOOD, DEGRADED, STALE, FAULT = range(5)
+NONE, GOOD, DEGRADED, STALE, FAULT, FAIL_SAFE = range(6)
 NO_VALUE = "7fc00000"
 Message = tuple[int, dict[str, Any]]
 

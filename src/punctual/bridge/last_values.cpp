@@ -100,7 +100,8 @@ void LastValues::ask_history(Search search) {
     const HistoryQuery query{.flow = search.flow.id,
                              .from = search.from,
                              .from_serial = search.newest ? search.newest->serial + 1 : 0,
-                             .limit = page_rows};
+                             .limit = page_rows,
+                             .with_fail_safes = false};
     port_.history(query, [this, search](const History& answer) {
         --running_;
         const Instant since = std::exchange(charged_to_, port_.now());

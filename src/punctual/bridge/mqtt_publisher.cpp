@@ -21,6 +21,12 @@ std::int64_t unix_ms(UtcTime time) {
 
 std::string text_of(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
 
+Json fail_safe_json(const PayloadFormat& format, const FailSafe& action) {
+    Json json{{"quality", name(Quality::fail_safe)}, {"failed_safe_ms", unix_ms(action.at)}};
+    add_values(json, format, action.payload.empty() ? Values{} : format.unpack(action.payload));
+    return json;
+}
+
 std::string as_stale(const std::string& reading) {
     Json json = Json::parse(reading);
     json["quality"] = name(Quality::stale);
@@ -95,6 +101,15 @@ void MqttPublisher::on_reading(const Reading& reading) {
 
 void MqttPublisher::on_status(const FlowStatus& status) { publish_status(status, true); }
 
+void MqttPublisher::on_failed_safe(const FailSafe& action) {
+    const Tag* tag = find(action.flow);
+    if (tag == nullptr) return;
+    Json json{{"flow", tag->name}};
+    json.update(fail_safe_json(tag->format, action));
+    publish_({.topic = prefix_ + "/fail_safe/" + tag->level, .text = text_of(json), .kind = MqttMessage::Kind::change});
+    publish_status(port_.status(action.flow), true);
+}
+
 MqttMessage MqttPublisher::status_message(const Tag& tag, const FlowStatus& status, Duration validity) const {
     // The controller knows only that it hears no gateway, and would send an engineer to look at them.
     const std::string refusal = turned_away_();
@@ -102,6 +117,7 @@ MqttMessage MqttPublisher::status_message(const Tag& tag, const FlowStatus& stat
     Json json{{"flow", tag.name}, {"state", name(status.state)},
               {"reason", reason}, {"deadline_ms", to_ms(status.deadline)},
               {"q", status.q},    {"valid_until_ms", unix_ms(time_of_day_() + validity)}};
+    if (status.fail_safe) json.update(fail_safe_json(tag.format, *status.fail_safe));
     json.update(columns_of(tag.format));
     return {prefix_ + "/status/" + tag.level, text_of(json), status.state != FlowState::admitted, status_life};
 }

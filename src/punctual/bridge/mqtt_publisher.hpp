@@ -43,6 +43,7 @@ private:
 
     void on_reading(const Reading& reading) override;
     void on_status(const FlowStatus& status) override;
+    void on_failed_safe(const FailSafe& action) override;
     void on_directory(const Directory& directory) override;
     void publish_status(const FlowStatus& status, bool is_change);
     [[nodiscard]] MqttMessage status_message(const Tag& tag, const FlowStatus& status, Duration validity) const;

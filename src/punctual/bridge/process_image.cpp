@@ -106,8 +106,13 @@ std::vector<double> ProcessImage::last_sound(FlowId flow) const {
     return format(flow)->unpack(tags_[number(flow)].last_sound).numbers;
 }
 
+std::optional<FailSafe> ProcessImage::fail_safe_of(FlowId flow) const {
+    return format(flow)->flow().direction == Direction::down ? port_.status(flow).fail_safe : std::nullopt;
+}
+
 bool ProcessImage::is_recent(FlowId flow, Instant now) const {
     if (format(flow) == nullptr) return false;
+    if (fail_safe_of(flow)) return true;
     const Tag& tag = tags_[number(flow)];
     const FlowSpec& spec = format(flow)->flow();
     // Two misses in a row leave the value in place.
@@ -116,7 +121,12 @@ bool ProcessImage::is_recent(FlowId flow, Instant now) const {
 }
 
 Sample ProcessImage::sample(FlowId flow, Instant now) const {
-    if (format(flow) == nullptr || tags_[number(flow)].payload.empty()) return {};
+    if (format(flow) == nullptr) return {};
+    if (const std::optional<FailSafe> action = fail_safe_of(flow)) {
+        const Values values = values_in(*format(flow), action->payload);
+        return {values.fault.empty() ? values.numbers : std::vector<double>{}, Quality::fail_safe};
+    }
+    if (tags_[number(flow)].payload.empty()) return {};
     const Tag& tag = tags_[number(flow)];
     const FlowSpec& spec = format(flow)->flow();
     Values values = values_in(*format(flow), tag.payload);

@@ -8,7 +8,7 @@
 
 namespace punctual::bridge {
 
-/// A flow's last reading, or the last command that its valve confirmed, as judged at one instant.
+/// A flow's last reading, or the last value that its valve took, as judged at one instant.
 struct Sample {
     std::vector<double> numbers;  ///< Empty if there is none, or if it can't be unpacked.
     Quality quality = Quality::none;
@@ -74,6 +74,8 @@ private:
 
     void keep(Tag& tag, const Payload& payload, std::optional<Instant> sent_after) const;
     [[nodiscard]] Values values_in(const PayloadFormat& format, const Payload& payload) const;
+    /// The action by which a listed flow's valve is at its fail-safe value, if it is.
+    [[nodiscard]] std::optional<FailSafe> fail_safe_of(FlowId flow) const;
     [[nodiscard]] Tag* find(FlowId flow);
 
     ControlPort& port_;

@@ -72,6 +72,18 @@ void EventPrinter::on_status(const FlowStatus& status) {
     print(style_.json, net::utc_now(), flow, state_words(name(state), status.reason), fields);
 }
 
+void EventPrinter::on_failed_safe(const FailSafe& action) {
+    const auto& [flow, format, state] = flows_.at(action.flow);
+    const Values values = action.payload.empty() ? Values{} : format.unpack(action.payload);
+    nlohmann::ordered_json fields{{"event", "fail_safe"}, {"uncertainty_ms", to_ms(action.uncertainty)}};
+    add_values(fields, format, values);
+    fields["quality"] = name(Quality::fail_safe);
+    print(style_.json, action.at, flow,
+          "had no command in time, and failed safe" +
+              (values.numbers.empty() ? "" : " to " + format.text(values.numbers)),
+          fields);
+}
+
 void EventPrinter::on_gateway(const GatewayStatus& status) {
     const std::string& gateway = gateways_.at(status.gateway);
     print(style_.json, net::utc_now(), gateway, state_words(name(status.state), status.reason),

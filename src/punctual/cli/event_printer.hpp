@@ -21,6 +21,7 @@ public:
     void on_status(const FlowStatus& status) override;
     void on_gateway(const GatewayStatus& status) override;
     void on_charge(FlowId flow, bool in_charge) override;
+    void on_failed_safe(const FailSafe& action) override;
     void on_directory(const Directory& directory) override;
 
 private:

@@ -63,8 +63,8 @@ public:
         plant_.declare_access(arguments);
         arguments.add("--from", from_, "A UTC time such as 2027-01-05T11:25, or an age such as 10m").called("TIME");
         arguments.add("--to", to_, "Likewise; not included").called("TIME");
-        arguments.add("--kind", kind_, "Default: a sensor's readings, and a valve's commands")
-            .one_of({"readings", "receipts", "commands", "status", "gateways"});
+        arguments.add("--kind", kind_, "Default: a sensor's readings, and a valve's commands and fail-safe actions")
+            .one_of({"readings", "receipts", "commands", "fail-safes", "status", "gateways"});
         arguments.flag("--json", json_, "Print a JSON object on each line, not CSV");
         arguments.footer(
             "Example, for every mark of the night in order of time: punctual history --kind status --from 12h\n"
@@ -92,10 +92,10 @@ public:
             query.kind = kind_of(flow);
             UtcTime reached = UtcTime::min();
             const std::string doubt = read_all(loop, plant, query, [&](const HistoryRow& row) {
-                if (row.kind != RowKind::status && row.kind != RowKind::gateway) return table.print(flow, row);
+                if (query.kind == RowKind::arrival || query.kind == RowKind::command) return table.print(flow, row);
                 if (changes.size() == most_changes)
                     throw BadInput(fmt::format("there are over {} changes of status: ask for less", most_changes));
-                reached = std::max(reached, date_passed_by(row));
+                if (row.kind != RowKind::fail_safe) reached = std::max(reached, date_passed_by(row));
                 changes.emplace(std::max(row.at, reached), std::pair(row, &flow));
             });
             if (incomplete.empty()) incomplete = doubt;
@@ -112,7 +112,8 @@ private:
     [[nodiscard]] HistoryQuery query_at(UtcTime now) const {
         return {.from = time_option("--from", from_, now, UtcTime::min()),
                 .to = time_option("--to", to_, now, UtcTime::max()),
-                .limit = rows_at_a_time};
+                .limit = rows_at_a_time,
+                .with_fail_safes = !kind_};
     }
 
     [[nodiscard]] bool has_kind(const FlowEntry& flow) const {
@@ -176,6 +177,7 @@ private:
     [[nodiscard]] RowKind kind_of(const FlowEntry& flow) const {
         if (kind_ == "gateways") return RowKind::gateway;
         if (kind_ == "status") return RowKind::status;
+        if (kind_ == "fail-safes") return RowKind::fail_safe;
         return flow.spec.direction == Direction::down && kind_ != "receipts" ? RowKind::command : RowKind::arrival;
     }
 
@@ -186,7 +188,8 @@ private:
     bool json_ = false;
 };
 
-const Registration<HistoryCommand> history_command{"history", "Print stored readings, commands or changes of status"};
+const Registration<HistoryCommand> history_command{"history",
+                                                   "Print stored readings, moves of valves or changes of status"};
 
 }  // namespace
 }  // namespace punctual::cli

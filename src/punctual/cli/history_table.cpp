@@ -32,10 +32,12 @@ Json fields_of(const std::string& flow, const HistoryRow& row) {
         {{"serial", row.serial}, {"payload", fmt::format("{:02x}", fmt::join(row.payload, ""))}, {"value", nullptr}});
     if (row.kind == RowKind::command)
         fields.update({{"outcome", name(static_cast<CommandOutcome>(row.code))}, {"issuer", row.text}});
+    if (row.kind == RowKind::fail_safe)
+        fields.update({{"serial", nullptr}, {"outcome", name(Quality::fail_safe)}, {"issuer", "watchdog"}});
     return fields;
 }
 
-bool has_payload(RowKind kind) { return kind == RowKind::arrival || kind == RowKind::command; }
+bool has_payload(RowKind kind) { return kind != RowKind::status && kind != RowKind::gateway; }
 
 std::string cell(const Json& field) {
     if (field.is_number_float()) return fmt::to_string(field.get<double>());
@@ -58,9 +60,10 @@ void HistoryTable::print(const FlowEntry& flow, const HistoryRow& row) const {
         const PastFormats& formats = formats_.try_emplace(flow.spec.id, directory_, flow.spec.id).first->second;
         const auto [format, values, is_certain] = formats.unpack(row.payload);
         add_values(fields, format, values);
-        // In JSON, `fault` says as much, and a sound float's line stays as earlier releases wrote it.
-        if (!json_) fields["quality"] = name(values.fault.empty() ? Quality::good : Quality::fault);
+        fields["quality"] = name(quality_of(values, row, flow.spec.direction));
         if (!json_ && fields.contains("values")) fields["values"] = format.text(values.numbers);
+    } else if (row.kind == RowKind::fail_safe) {
+        fields["quality"] = name(Quality::fail_safe);
     }
     if (json_) return fmt::print("{}\n", fields.dump(-1, ' ', false, Json::error_handler_t::replace));
     std::vector<std::string> cells;

@@ -1,5 +1,7 @@
 #include "punctual/client/value.hpp"
 
+#include <limits>
+
 #include "punctual/core/check.hpp"
 
 namespace punctual::client {
@@ -19,13 +21,15 @@ Payload value_payload(float value, std::size_t bytes) {
 }
 
 float value_of(const Payload& payload) {
+    if (payload.empty()) return std::numeric_limits<float>::quiet_NaN();
     return static_cast<float>(one_float(payload.size()).unpack({payload, Label{}}).numbers.front());
 }
 
 double decimal_value_of(const Payload& payload) { return shortest_decimal(ValueType::float32, value_of(payload)); }
 
 bool is_sound(const Payload& payload) {
-    return !payload.label.outdated && one_float(payload.size()).unpack({payload, Label{}}).fault.empty();
+    return !payload.empty() && !payload.label.outdated &&
+           one_float(payload.size()).unpack({payload, Label{}}).fault.empty();
 }
 
 }  // namespace punctual::client

@@ -7,6 +7,7 @@ namespace punctual::client {
 
 /// `bytes` is the flow's `payload_bytes`.
 Payload value_payload(float value, std::size_t bytes);
+/// NaN for the empty payload of a fail-safe action that has no value.
 float value_of(const Payload& payload);
 /// The value's shortest decimal, for formats that have only doubles: 42.1, and not 42.099998474121094.
 double decimal_value_of(const Payload& payload);

@@ -26,7 +26,7 @@ struct Reading {
     UtcTime sampled;        ///< `sent_after` by the controller's time of day.
     Instant expires;        ///< Its deadline, by this clock.
     Instant sent_by;        ///< The latest sending time that is assumed when the flow's status is decided.
-    bool promised = false;  ///< Its flow was admitted when it was sent.
+    bool promised = false;  ///< Its flow was admitted at a time when it may have been sent.
 };
 
 struct CommandResult {
@@ -55,6 +55,9 @@ public:
     virtual void on_command_result(const CommandResult& /*result*/) {}
     /// This controller has taken a valve over, or has been fenced from it.
     virtual void on_charge(FlowId /*flow*/, bool /*in_charge*/) {}
+    /// A valve has reported a fail-safe action, which is now on two disks. Once for each, and maybe long after it:
+    /// `FlowStatus::fail_safe` says whether it still holds. Opening a valve tells again of one that does.
+    virtual void on_failed_safe(const FailSafe& /*action*/) {}
     virtual void on_directory(const Directory& /*directory*/) {}
 };
 

@@ -167,6 +167,12 @@ void Controller::Logic::handle(GatewayLink& from, const wire::Evidence& evidence
     for (const Arrival& arrival : evidence.arrivals) {
         if (control::Flow* found = unless_replaced(flows.find(arrival.flow), from, around.roster)) {
             around.outages.came_by(around.now, found->spec().device, from.gateway, arrival.sent_after);
+            if (found->spec().direction == Direction::down) {
+                const HistoryRow receipt{.serial = arrival.serial,
+                                         .at = around.time_of_day(arrival.sent_after),
+                                         .uncertainty = arrival.uncertainty};
+                fail_safes_[arrival.flow].on_receipt(receipt, arrival.sent_after);
+            }
             found->on_arrival(from.gateway, arrival);
             flows.review(*found);
         }
@@ -212,6 +218,20 @@ void Controller::Logic::handle(GatewayLink& from, const wire::Fences& heard) {
         if (control::ValveFlow* found = unless_replaced(flows.find_valve(flow), from, around.roster)) {
             found->on_fence(next_serial);
             flows.review(*found);
+        }
+    }
+}
+
+void Controller::Logic::handle(GatewayLink& /*from*/, const wire::FailSafes& news) {
+    for (const HistoryRow& row : news.rows) {
+        const control::Flow* valve = flows.find_valve(row.flow);
+        if (valve == nullptr) continue;
+        control::FailSafeWatch& watch = fail_safes_[row.flow];
+        if (row.kind != RowKind::fail_safe) {
+            watch.on_receipt(row, Instant::min());
+        } else if (watch.on_action(around.now, row) && valve->is_open() &&
+                   (!news.recalled || watch.in_force(valve->spec().deadline))) {
+            around.notices.emplace_back(control::fail_safe_of(row));
         }
     }
 }
@@ -538,8 +558,15 @@ FlowStatus Controller::Logic::status(FlowId id) const {
         status.in_charge = false;
         status.vacant = true;
     }
+    status.fail_safe = fail_safe_in_force(id);
     if (mirror_ && flow(id).is_open()) return mirror_->shown(std::move(status));
     return status;
+}
+
+std::optional<FailSafe> Controller::Logic::fail_safe_in_force(FlowId id) const {
+    const auto watch = fail_safes_.find(id);
+    const control::Flow* valve = watch != fail_safes_.end() ? flows.find(id) : nullptr;
+    return valve != nullptr ? watch->second.in_force(valve->spec().deadline) : std::nullopt;
 }
 
 bool Controller::Logic::speaks_for(FlowId flow) const {
@@ -693,7 +720,10 @@ bool Controller::Logic::tell(ControlListener& listener, control::Notice& notice)
         listener.on_reading(due->reading);
     } else if (const auto* result = std::get_if<CommandResult>(&notice)) {
         listener.on_command_result(*result);
-    } else if (const auto* status = std::get_if<FlowStatus>(&notice)) {
+    } else if (const auto* action = std::get_if<FailSafe>(&notice)) {
+        listener.on_failed_safe(*action);
+    } else if (auto* status = std::get_if<FlowStatus>(&notice)) {
+        status->fail_safe = fail_safe_in_force(status->flow);
         listener.on_status(*status);
     } else if (const auto* gateway = std::get_if<GatewayStatus>(&notice)) {
         listener.on_gateway(*gateway);

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "punctual/controller/delivery/fail_safe_watch.hpp"
 #include "punctual/controller/delivery/reading_flow.hpp"
 #include "punctual/controller/flow_table.hpp"
 #include "punctual/controller/history/disk_evidence.hpp"
@@ -34,6 +35,7 @@ public:
     [[nodiscard]] control::ValveFlow& valve(FlowId id) const;
     /// As the application sees it.
     [[nodiscard]] FlowStatus status(FlowId id) const;
+    [[nodiscard]] std::optional<FailSafe> fail_safe_in_force(FlowId id) const;
     void propose(Directory wanted);
     [[nodiscard]] bool has_proposal() const { return proposed_.has_value(); }
     /// The application knows of this flow's charge, if it is a valve, and so may command it.
@@ -55,6 +57,7 @@ private:
     void handle(control::GatewayLink& from, const wire::Claims& claims);
     void handle(control::GatewayLink& from, const wire::ClaimsEcho& echo);
     void handle(control::GatewayLink& from, const wire::Fences& heard);
+    void handle(control::GatewayLink& from, const wire::FailSafes& news);
     void handle(control::GatewayLink& from, const wire::Statuses& statuses);
     void handle(control::GatewayLink& from, const wire::Checkpoints& saved);
     void handle(control::GatewayLink& from, const wire::CheckpointsOffered& offer);
@@ -112,6 +115,7 @@ private:
     control::ClaimExchange claims_{around, flows};
     control::LastWords last_words_;
     control::GatewayRows gateway_rows_;
+    std::map<FlowId, control::FailSafeWatch> fail_safes_;
     Instant list_open_at_ = Instant::min();
     std::ptrdiff_t answering_ = 0;  ///< Gateways, at the last beat.
     std::ptrdiff_t answering_while_listening_ = 0;

@@ -12,7 +12,11 @@ using wire::HistoryRow;
 using wire::RowKind;
 
 /// Asks for a flow's rows of one kind whose time, given its uncertainty, may be from `from` and before `to`.
-/// Arrivals are readings, or a valve's receipts.
+/// Arrivals are readings, or a valve's receipts. A reading's `code` is `FlowState::admitted` if its flow was, and
+/// otherwise `FlowState::degraded`.
+///
+/// A valve's commands and receipts come with its fail-safe actions, in the order in which the valve moved. Such a row
+/// has the kind `fail_safe` and the serial of the row before it, and does not count towards the limit.
 struct HistoryQuery {
     FlowId flow{};
     RowKind kind = RowKind::arrival;
@@ -20,6 +24,7 @@ struct HistoryQuery {
     UtcTime to = UtcTime::max();
     Serial from_serial = 0;
     std::size_t limit = 1'000'000;
+    bool with_fail_safes = true;
 };
 
 struct History {

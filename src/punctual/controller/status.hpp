@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "punctual/core/bytes.hpp"
 #include "punctual/core/flow.hpp"
 #include "punctual/core/grant.hpp"
 
@@ -40,6 +41,14 @@ std::string_view name(FlowState state);
 std::string_view name(Cause cause);
 std::string_view name(CommandOutcome outcome);
 
+/// A valve has had no command for its watchdog's time, and has taken its `fail_safe_value`, if it has one.
+struct FailSafe {
+    FlowId flow{};
+    UtcTime at;  ///< By the gateways' time of day. It happened between this and `uncertainty` later.
+    Duration uncertainty{};
+    Payload payload;  ///< Empty if the valve's own program decided what to do.
+};
+
 struct FlowStatus {
     FlowId flow{};
     FlowState state = FlowState::pending;
@@ -62,10 +71,11 @@ struct FlowStatus {
     std::optional<Address> parent;
     int budget = 0;  ///< The promised misses that a window of 2,000 messages may hold.
     int budget_left = 0;
-    bool in_charge = false;            ///< This controller may command the valve.
-    bool vacant = false;               ///< No controller has the valve, so opening it would take charge of it.
-    bool reachable = false;            ///< A gateway has a way to the valve, and this controller could use it now.
-    std::optional<Duration> watchdog;  ///< What the valve has last reported. Its file may not be the current one.
+    bool in_charge = false;             ///< This controller may command the valve.
+    bool vacant = false;                ///< No controller has the valve, so opening it would take charge of it.
+    bool reachable = false;             ///< A gateway has a way to the valve, and this controller could use it now.
+    std::optional<Duration> watchdog;   ///< What the valve has last reported. Its file may not be the current one.
+    std::optional<FailSafe> fail_safe;  ///< The valve's last such action, unless it has obeyed a command since.
 
     /// A command that is sent now goes out at once, unless its deadline has passed.
     [[nodiscard]] bool can_command() const { return in_charge && reachable; }

@@ -44,7 +44,8 @@ struct ExitBound {
 };
 
 /// A callback that is put off until the controller's state is consistent, since a listener may call back.
-using Notice = std::variant<DueReading, FlowStatus, GatewayStatus, CommandResult, ChargeChange, DirectoryChange>;
+using Notice =
+    std::variant<DueReading, FlowStatus, GatewayStatus, CommandResult, ChargeChange, FailSafe, DirectoryChange>;
 
 /// What all the flows of one controller share.
 struct Surroundings {

@@ -1,8 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
-#include "punctual/core/ids.hpp"
+#include "punctual/core/fail_safe.hpp"
 
 namespace punctual {
 
@@ -15,6 +16,8 @@ struct Grant {
     FlowState state = FlowState::pending;
     /// It is neither promised nor on trial, so it may use only air that no other flow needs.
     bool spare = false;
+    /// Only from a gateway to a valve: its fail-safe actions up to this one are on two disks.
+    std::optional<FailSafeId> stored;
 
     bool operator==(const Grant&) const = default;
 };

@@ -21,6 +21,9 @@ public:
     /// A peer has just heard these.
     void add_copies(Instant now, const wire::Batch& batch);
 
+    [[nodiscard]] const wire::LastArrival* find(FlowId flow) const {
+        return last_.contains(flow) ? &last_.at(flow) : nullptr;
+    }
     [[nodiscard]] wire::LastArrivals answer(Instant now, const wire::LastArrivalsWanted& wanted) const;
 
 private:

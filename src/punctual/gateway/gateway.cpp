@@ -35,6 +35,9 @@ public:
 
     void on_arrival(Instant now, const Arrival& arrival) override { wired.on_arrival(now, arrival); }
     void on_proof(Instant now, const Proof& proof) override { wired.on_proof(now, proof); }
+    void on_fail_safes(Instant now, const std::vector<FailSafeEvidence>& actions) override {
+        wired.on_fail_safes(now, actions);
+    }
     void on_route_down(Instant now, FlowId flow, const std::optional<PathReport>& path, Duration cost) override {
         wired.on_route_down(now, flow, path, cost);
     }
@@ -55,6 +58,7 @@ public:
     void set_wired_time(const std::optional<WiredTime>& time) override { root.set_wired_time(time); }
     void on_stored_page(ByteView bytes) override { root.on_stored_page(bytes); }
     void learn_serial(FlowId flow, Serial serial) override { root.learn_serial(flow, serial); }
+    void confirm(Instant now, const FailSafeEvidence& last) override { root.confirm(now, last); }
     void send_command(Instant now, FlowId flow, Serial serial, const Payload& payload, Instant expires,
                       Handling handling) override {
         root.send_command(now, flow, serial, payload, expires, handling);

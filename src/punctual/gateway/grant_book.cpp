@@ -42,14 +42,14 @@ void GrantBook::tell_mesh(const ByFlow& flows) {
     }
 }
 
-void GrantBook::tell_mesh(FlowId flow) {
+Grant GrantBook::best(FlowId flow) const {
     const Grant* best = nullptr;
     for (const auto& [link, grants] : by_controller_) {
         if (number(flow) >= grants.size() || silent_.contains(link)) continue;
         const std::optional<Grant>& grant = grants[number(flow)];
         if (grant && (best == nullptr || worth(*grant) > worth(*best))) best = &*grant;
     }
-    mesh_.set_grant(best != nullptr ? *best : Grant{flow});
+    return best != nullptr ? *best : Grant{flow};
 }
 
 }  // namespace punctual

@@ -20,11 +20,14 @@ public:
     /// Call it now and then. The grants of a controller that has long been silent are set aside until it is heard.
     void set_silence(LinkId controller, Duration silence);
     void on_link_down(LinkId link);
+    /// Whether any controller that is heard has the flow admitted.
+    [[nodiscard]] bool is_admitted(FlowId flow) const { return best(flow).state == FlowState::admitted; }
 
 private:
     using ByFlow = std::vector<std::optional<Grant>>;
 
-    void tell_mesh(FlowId flow);
+    [[nodiscard]] Grant best(FlowId flow) const;
+    void tell_mesh(FlowId flow) { mesh_.set_grant(best(flow)); }
     void tell_mesh(const ByFlow& flows);
 
     MeshSide& mesh_;

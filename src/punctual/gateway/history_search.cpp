@@ -1,15 +1,21 @@
 #include "punctual/gateway/history_search.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 namespace punctual {
 namespace {
 
 constexpr std::size_t max_requests = 64;
 constexpr std::size_t max_page_bytes = std::size_t{2} << 20;
+// Every page carries them all.
+constexpr std::size_t max_changes = 10'000;
+// A controller's mark reaches the gateways within this, or else they have set its grants aside. So a reading's own row
+// tells of every mark that is older.
+constexpr Duration mark_memory = 15s;
 
 auto subject(const wire::HistoryRequest& request) {
-    return std::tie(request.flow, request.kind, request.from, request.to, request.with_carried);
+    return std::tie(request.flow, request.kind, request.from, request.to, request.with_carried, request.with_changes);
 }
 
 /// The three rows of one command have different times, and the client needs all to tell which stands for it.
@@ -22,6 +28,12 @@ bool is_wanted(const wire::HistoryRequest& request, wire::RowKind kind) {
 
 wire::TimeSpan searched(const wire::HistoryRequest& request) {
     return {request.from - margin(request), request.to + margin(request) - 1us};
+}
+
+/// With the times of the changes that bear on the rows.
+wire::TimeSpan read_for(const wire::HistoryRequest& request) {
+    const wire::TimeSpan rows = searched(request);
+    return request.with_changes == wire::RowKind::status ? wire::TimeSpan{rows.from - mark_memory, rows.to} : rows;
 }
 
 }  // namespace
@@ -40,12 +52,15 @@ void HistorySearch::tick() {
 
 void HistorySearch::start() {
     const wire::HistoryRequest& request = requests_.front();
-    if (subject(request) != subject(surveyed_)) survey_.clear();
+    if (subject(request) != subject(surveyed_)) {
+        survey_.clear();
+        changes_.emplace();
+    }
     surveyed_ = request;
     // What repair brings while the disk is being read may be missed, so a gap that closes meanwhile still counts.
     reply_ = {request.request};
     stores_.qualify(span(), request.kind, reply_);
-    unread_ = log_.overlapping(searched(request));
+    unread_ = log_.overlapping(read_for(request));
     std::reverse(unread_.begin(), unread_.end());
     listed_to_ = log_.end();
     read_next();
@@ -82,7 +97,7 @@ void HistorySearch::on_short_read(const BatchLog::Extent& extent) {
     survey_.erase(extent.from);
     stores_.qualify(span(), requests_.front().kind, reply_);
     if (listed_to_ == log_.end()) return;
-    for (const BatchLog::Extent& later : log_.overlapping(searched(requests_.front()))) {
+    for (const BatchLog::Extent& later : log_.overlapping(read_for(requests_.front()))) {
         if (later.to > listed_to_) unread_.push_back(later);
     }
     listed_to_ = log_.end();
@@ -99,13 +114,12 @@ void HistorySearch::take(const BatchLog::Extent& extent, const std::vector<wire:
             const wire::TimeSpan times{at, at + row.uncertainty};
             if (row.kind == wire::RowKind::dropped && row.code == number(request.kind) && times.overlaps(span()))
                 tells_of_loss = true;
+            if (row.kind == request.with_changes && times.overlaps(read_for(request))) take_change(row.whole(batch));
             if (!is_wanted(request, row.kind) || !times.overlaps(searched(request))) return;
             const auto [lowest, highest] = range.value_or(std::pair{row.serial, row.serial});
             range = {std::min(lowest, row.serial), std::max(highest, row.serial)};
             if (row.serial < request.from_serial) return;
-            add_once(rows_,
-                     wire::HistoryRow{row.flow, row.kind, row.serial, at, row.uncertainty, row.labelled_payload(),
-                                      row.code, std::string(row.text.begin(), row.text.end())});
+            add_once(rows_, row.whole(batch));
             if (rows_.size() > request.limit) {
                 rows_.erase(std::prev(rows_.end()));
                 reply_.more = true;
@@ -119,7 +133,16 @@ void HistorySearch::take(const BatchLog::Extent& extent, const std::vector<wire:
     }
 }
 
+void HistorySearch::take_change(wire::HistoryRow change) {
+    if (!changes_) return;
+    if (change.kind == wire::RowKind::status) change.text.clear();
+    changes_->try_emplace(change.serial, std::move(change));
+    if (changes_->size() > max_changes) changes_.reset();
+}
+
 void HistorySearch::finish() {
+    reply_.too_many_changes = !changes_;
+    if (changes_) std::ranges::copy(std::views::values(*changes_), std::back_inserter(reply_.changes));
     std::size_t bytes = 0;
     for (auto& [serial, alike] : rows_) {
         if (bytes > max_page_bytes) {

@@ -39,6 +39,7 @@ private:
     void start();
     void read_next();
     void take(const BatchLog::Extent& extent, const std::vector<wire::Batch>& batches);
+    void take_change(wire::HistoryRow change);
     void on_short_read(const BatchLog::Extent& extent);
     void finish();
     [[nodiscard]] bool worth_reading(const BatchLog::Extent& extent);
@@ -57,6 +58,8 @@ private:
 
     wire::HistoryRequest surveyed_;
     std::map<LogPosition, Serials> survey_;
+    /// The `changes` that the survey has found, by serial, or nothing once there are too many.
+    std::optional<std::map<Serial, wire::HistoryRow>> changes_{std::in_place};
 };
 
 }  // namespace punctual

@@ -53,6 +53,7 @@ bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, w
             [&](const wire::Batch& batch) {
                 log.append(batch, BatchLog::Source::peer);
                 last_arrivals.add_copies(now, batch);
+                fail_safes.add_copies(batch);
             },
             [&](const wire::Synced& synced) { replicator.on_synced(now, synced.id, peer); },
             [&](const wire::Ping& ping) {

@@ -34,10 +34,10 @@ Replicator::Replicator(const GatewayConfig& config, BatchLog& log, Ring& ring, O
       counters_(counters),
       on_safe_(std::move(on_safe)) {}
 
-void Replicator::add(Instant now, const Arrival& arrival, Instant expires) {
+void Replicator::add(Instant now, const Arrival& arrival, Instant expires, std::uint8_t code) {
     ++counters_.arrivals;
     gathered_.push_back(arrival);
-    heard_at_.push_back(now);
+    heard_.emplace_back(now, code);
     // Batches are spaced, not delayed: after a lull the first goes at once.
     const bool may_wait = last_sealed_ && expires - now > hurry && gathered_.size() < full_batch;
     seal_at_ = std::min(seal_at_, may_wait ? std::max(now, *last_sealed_ + config_.linger) : now);
@@ -52,21 +52,22 @@ void Replicator::seal(Instant now) {
     const Buffer text(shifts.begin(), shifts.end());
     for (std::size_t i = 0; i < gathered_.size(); ++i) {
         const Arrival& arrival = gathered_[i];
+        const auto [heard_at, code] = heard_[i];
         // A slow link between a host and its radio ages a message by more than the mesh can tell.
-        const Duration uncertainty = std::max(arrival.uncertainty, heard_at_[i] - arrival.sent_after);
-        put_row(rows_,
-                BatchRow{arrival.flow, wire::RowKind::arrival, arrival.serial, times.to - earliest(arrival),
-                         uncertainty + 2 * clock_.error(), view(arrival.payload),
-                         text.empty() ? std::uint8_t{0} : wire::after_clock_step, view(text), arrival.payload.label});
+        const Duration uncertainty = std::max(arrival.uncertainty, heard_at - arrival.sent_after);
+        put_row(rows_, BatchRow{arrival.flow, wire::RowKind::arrival, arrival.serial, times.to - earliest(arrival),
+                                uncertainty + 2 * clock_.error(), view(arrival.payload),
+                                static_cast<std::uint8_t>(code | (text.empty() ? 0 : wire::after_clock_step)),
+                                view(text), arrival.payload.label});
     }
     launch(now, times).arrivals.swap(gathered_);
-    heard_at_.clear();
+    heard_.clear();
     seal_at_ = never;
     last_sealed_ = now;
 }
 
-void Replicator::add(Instant now, const std::vector<wire::HistoryRow>& rows, const std::optional<Writer>& writer) {
-    if (rows.empty()) return on_safe_(now, {}, writer);
+void Replicator::add(Instant now, const std::vector<wire::HistoryRow>& rows, OnRowsSafe on_safe) {
+    if (rows.empty()) return on_safe ? on_safe(now) : void();
     wire::TimeSpan times{UtcTime::max(), UtcTime::min()};
     for (const wire::HistoryRow& row : rows) times = times.joined({row.at, row.at + row.uncertainty});
     rows_.clear();
@@ -75,7 +76,7 @@ void Replicator::add(Instant now, const std::vector<wire::HistoryRow>& rows, con
         put_row(rows_, BatchRow{row.flow, row.kind, row.serial, times.to - row.at, row.uncertainty, view(row.payload),
                                 row.code, text, row.payload.label});
     }
-    launch(now, times).writer = writer;
+    launch(now, times).on_rows_safe = std::move(on_safe);
 }
 
 Replicator::Flight& Replicator::launch(Instant now, const wire::TimeSpan& times) {
@@ -139,7 +140,8 @@ void Replicator::on_synced(Instant now, const BatchId& batch, Address disk) {
     wait_variance_ms2_ += (to_ms(surprise) * to_ms(surprise) - wait_variance_ms2_) / 32;
     measured_until_ = now + measure_life;
     counters_.acknowledged += flight.arrivals.size();
-    on_safe_(now, flight.arrivals, flight.writer);
+    if (!flight.arrivals.empty()) on_safe_(now, flight.arrivals);
+    if (flight.on_rows_safe) std::exchange(flight.on_rows_safe, {})(now);
     retire_ended();
 }
 

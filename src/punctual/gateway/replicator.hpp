@@ -16,19 +16,17 @@ namespace punctual {
 /// two to sync acknowledge it, so one slow or dead disk costs nothing.
 class Replicator {
 public:
-    /// The client that is waiting for a batch of its notes.
-    struct Writer {
-        LinkId link{};
-        std::uint64_t batch = 0;
-    };
-    using OnSafe = std::function<void(Instant now, const std::vector<Arrival>& arrivals, std::optional<Writer> writer)>;
+    using OnSafe = std::function<void(Instant now, const std::vector<Arrival>& arrivals)>;
+    using OnRowsSafe = std::function<void(Instant now)>;
 
     Replicator(const GatewayConfig& config, BatchLog& log, Ring& ring, Outlet<wire::ToPeer>& outlet,
                const PlantClock& clock, DropSink& drops, GatewayCounters& counters, OnSafe on_safe);
 
     /// The arrival is of no use after `expires`, and waits for others only while that is far off.
-    void add(Instant now, const Arrival& arrival, Instant expires);
-    void add(Instant now, const std::vector<wire::HistoryRow>& rows, const std::optional<Writer>& writer);
+    /// Its row is stored with this `code`.
+    void add(Instant now, const Arrival& arrival, Instant expires, std::uint8_t code);
+    /// `on_safe`, unless it is empty, is called once they are on two disks, or never.
+    void add(Instant now, const std::vector<wire::HistoryRow>& rows, OnRowsSafe on_safe);
     void on_synced(Instant now, const BatchId& batch, Address disk);
 
     /// The arrivals that have waited for their disks since before this instant, each only once.
@@ -46,7 +44,7 @@ private:
     /// A batch that is not yet on two disks.
     struct Flight {
         std::vector<Arrival> arrivals;
-        std::optional<Writer> writer;
+        OnRowsSafe on_rows_safe;
         Buffer message;
         Instant sealed_at;
         Instant widen_at;
@@ -75,7 +73,7 @@ private:
     OnSafe on_safe_;
 
     std::vector<Arrival> gathered_;
-    std::vector<Instant> heard_at_;  ///< For each of `gathered_`.
+    std::vector<std::pair<Instant, std::uint8_t>> heard_;  ///< When, and its code, for each of `gathered_`.
     Instant seal_at_ = never;
     std::optional<Instant> last_sealed_;
     Buffer rows_;

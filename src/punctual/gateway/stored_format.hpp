@@ -26,6 +26,9 @@ struct BatchRow {
 
     [[nodiscard]] UtcTime at(const wire::Batch& batch) const { return batch.times.to - before_end; }
     [[nodiscard]] Payload labelled_payload() const { return {PayloadBytes(payload.begin(), payload.end()), label}; }
+    [[nodiscard]] wire::HistoryRow whole(const wire::Batch& batch) const {
+        return {flow, kind, serial, at(batch), uncertainty, labelled_payload(), code, {text.begin(), text.end()}};
+    }
     static auto fields(auto& self) {
         return std::tie(self.flow, self.kind, self.serial, self.before_end, self.uncertainty, self.payload, self.code,
                         self.text);

@@ -11,6 +11,7 @@
 #include "punctual/gateway/checkpoint_keeper.hpp"
 #include "punctual/gateway/clients.hpp"
 #include "punctual/gateway/directory_keeper.hpp"
+#include "punctual/gateway/fail_safe_keeper.hpp"
 #include "punctual/gateway/flow_notes.hpp"
 #include "punctual/gateway/grant_book.hpp"
 #include "punctual/gateway/kinship.hpp"
@@ -43,7 +44,7 @@ struct WiredSide::Parts {
     void report(Instant now, const std::string& not_ready);
     [[nodiscard]] wire::ChangeProgress progress(Instant now) const;
     void on_synced(Instant now, const BatchId& batch, BatchLog::Source source);
-    void on_safe(Instant now, const std::vector<Arrival>& arrivals, std::optional<Replicator::Writer> writer);
+    void on_safe(Instant now, const std::vector<Arrival>& arrivals);
     void spread_directory(Instant now);
     /// Why devices should not send here; empty if they may.
     [[nodiscard]] std::string obstacle(Instant now) const;
@@ -84,6 +85,7 @@ struct WiredSide::Parts {
     Repair repair;
     Clients clients;
     CarriedCommands carried;
+    FailSafeKeeper fail_safes{{config, clock, replicator, last_arrivals, clients, to_clients, ports.mesh}};
     CheckpointKeeper checkpoints;
     ReadQuorum quorum;
     ListsExchange lists;

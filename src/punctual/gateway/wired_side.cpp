@@ -119,7 +119,7 @@ void WiredSide::Parts::tick(Instant now) {
     if (now >= share_at) share_blocks(now);
 
     for (const LinkId link : clients.take_expired(now)) ports.wire.close(link);
-    if (const auto rows = carried.take_orphans(now, clients); !rows.empty()) replicator.add(now, rows, std::nullopt);
+    if (const auto rows = carried.take_orphans(now, clients); !rows.empty()) replicator.add(now, rows, {});
     revocations.tick(now);
     // A message stands in for its device's heartbeat, and a lease has no time to spare for slow disks.
     for (const Arrival& arrival : replicator.take_held_up(now - beat_period)) {
@@ -127,7 +127,7 @@ void WiredSide::Parts::tick(Instant now) {
     }
     const std::string not_ready = obstacle(now);
     if (const auto rows = silent_controllers.tick(now, why_not_ready(now, log, ring).empty()); !rows.empty())
-        replicator.add(now, rows, std::nullopt);
+        replicator.add(now, rows, {});
     for (const Clients::Client& client : clients.all()) {
         send_pulse(now, client, not_ready);
         grants.set_silence(client.link, now - client.heard_at);
@@ -207,14 +207,9 @@ void WiredSide::Parts::on_synced(Instant now, const BatchId& batch, BatchLog::So
     ring.send(*origin, wire::Synced{batch});
 }
 
-void WiredSide::Parts::on_safe(Instant now, const std::vector<Arrival>& arrivals,
-                               std::optional<Replicator::Writer> writer) {
-    if (writer) {
-        to_clients.send(writer->link, wire::NotesKept{writer->batch});
-    } else {
-        clients.deliver(now, arrivals);
-        for (const Arrival& arrival : arrivals) last_arrivals.add(arrival);
-    }
+void WiredSide::Parts::on_safe(Instant now, const std::vector<Arrival>& arrivals) {
+    clients.deliver(now, arrivals);
+    for (const Arrival& arrival : arrivals) last_arrivals.add(arrival);
 }
 
 void WiredSide::Parts::spread_directory(Instant now) {
@@ -270,7 +265,12 @@ void WiredSide::on_arrival(Instant now, const Arrival& arrival) {
     if (flow->direction == Direction::up && parts_->boots.is_used(flow->device, arrival.serial))
         return parts_->ports.drops.on_drop(arrival.flow, DropReason::duplicate);
     const Duration life = flow->deadline + (flow->direction == Direction::down ? timing::receipt_wait : 0us);
-    parts_->replicator.add(now, arrival, arrival.sent_after + life);
+    const bool is_unadmitted = flow->direction == Direction::up && !parts_->grants.is_admitted(arrival.flow);
+    parts_->replicator.add(now, arrival, arrival.sent_after + life, is_unadmitted ? wire::heard_unadmitted : 0);
+}
+
+void WiredSide::on_fail_safes(Instant now, const std::vector<FailSafeEvidence>& actions) {
+    parts_->fail_safes.on_reported(now, actions);
 }
 
 void WiredSide::on_proof(Instant now, const Proof& proof) {

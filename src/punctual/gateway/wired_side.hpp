@@ -23,6 +23,7 @@ public:
     virtual void set_grant(const Grant& grant) = 0;
     virtual void set_wired_time(const std::optional<WiredTime>& time) = 0;
     virtual void learn_serial(FlowId flow, Serial serial) = 0;
+    virtual void confirm(Instant /*now*/, const FailSafeEvidence& /*last*/) {}
     virtual void send_command(Instant now, FlowId flow, Serial serial, const Payload& payload, Instant expires,
                               Handling handling) = 0;
     [[nodiscard]] virtual wire::LinkPage links(Instant /*now*/, const wire::LinksWanted& /*wanted*/) const {
@@ -54,6 +55,7 @@ public:
 
     void on_arrival(Instant now, const Arrival& arrival) override;
     void on_proof(Instant now, const Proof& proof) override;
+    void on_fail_safes(Instant now, const std::vector<FailSafeEvidence>& actions) override;
     void on_route_down(Instant now, FlowId flow, const std::optional<PathReport>& path, Duration cost) override;
     void on_serial_news(FlowId flow, Serial serial) override;
     void store_page(std::uint16_t page, ByteView bytes) override;

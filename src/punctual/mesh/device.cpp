@@ -136,9 +136,9 @@ private:
 
     bool on_grant(Instant now, const Grant& grant) override {
         const auto source = sources_.find(grant.flow);
-        if (source != sources_.end()) source->second.end.on_grant(now, grant);
+        if (source != sources_.end() && !grant.stored) source->second.end.on_grant(now, grant);
         const auto valve = valves_.find(grant.flow);
-        if (valve != valves_.end()) valve->second.end.on_grant(now);
+        if (valve != valves_.end()) valve->second.end.on_grant(now, grant);
         return source != sources_.end() || valve != valves_.end();
     }
 

@@ -82,6 +82,10 @@ public:
         carrier_->set_grant(grant);
     }
 
+    void confirm(Instant now, const FailSafeEvidence& last) {
+        if (const std::optional<Grant> answer = grants_.on_stored(now, last)) carrier_->carry(now, *answer);
+    }
+
     void on_job_done(Instant now) {
         check(!completions_.empty(), "a job ends only after it has been started");
         const std::function<void(Instant)> done = std::move(completions_.front());
@@ -175,6 +179,11 @@ std::optional<KeyProgress> Root::key_progress() const {
 }
 
 void Root::learn_serial(FlowId flow, Serial serial) { logic_->sink().learn_serial(flow, serial); }
+
+void Root::confirm(Instant now, const FailSafeEvidence& last) {
+    logic_->confirm(now, last);
+    logic_->carrier().on_wakeup(now);
+}
 
 std::uint64_t Root::boot_count() const { return logic_->blocks().highest(); }
 

@@ -27,6 +27,8 @@ public:
     /// Most copies are removed before this, but not all, and another gateway may hear the same one.
     virtual void on_arrival(Instant now, const Arrival& arrival) = 0;
     virtual void on_proof(Instant now, const Proof& proof) = 0;
+    /// Some of one valve's, oldest first. It repeats them, to any gateway, until `Root::confirm` has reached it.
+    virtual void on_fail_safes(Instant now, const std::vector<FailSafeEvidence>& actions) = 0;
     /// This gateway's way down to a valve: once a second while there is one, and at once when it is lost.
     /// Of several gateways, the one with the least `cost` is best placed to send.
     virtual void on_route_down(Instant now, FlowId flow, const std::optional<PathReport>& path, Duration cost) = 0;
@@ -89,6 +91,8 @@ public:
     /// Nothing while the gateway has no recent measure of it. It then tells the usual time.
     void set_wired_time(const std::optional<WiredTime>& measured);
     void learn_serial(FlowId flow, Serial serial);
+    /// Tells a valve that this action and those reported with it are on two disks, if there is air for that.
+    void confirm(Instant now, const FailSafeEvidence& last);
     /// The valve hands it over only before `expires`, and only if it has seen no higher serial.
     /// `expires` must be within `longest_life` of its issue, or a valve that restarts may obey it twice.
     void send_command(Instant now, FlowId flow, Serial serial, const Payload& payload, Instant expires,

@@ -74,7 +74,11 @@ void LiveSource::note_paths() {
     source_.board.advance(now);
     add_waiting();
     if (source_.board.forget_removed()) ++source_.moves;
-    for (const auto& [id, watched] : flows_) source_.board.add_path(watched.place, path_row(port_.status(id), now));
+    for (const auto& [id, watched] : flows_) {
+        const FlowStatus status = port_.status(id);
+        source_.board.add_path(watched.place, path_row(status, now));
+        if (source_.fail_safes.contains(id)) source_.fail_safes[id].holds = status.fail_safe.has_value();
+    }
     for (const GatewayStatus& gateway : port_.gateways()) source_.board.add_load(gateway.gateway, now, gateway.load);
 }
 
@@ -128,6 +132,14 @@ void LiveSource::on_status(const FlowStatus& status) {
     }
     const std::scoped_lock lock(source_.mutex);
     source_.board.add_change(found->second.place, report::change_of(row));
+}
+
+void LiveSource::on_failed_safe(const FailSafe& action) {
+    const std::scoped_lock lock(source_.mutex);
+    auto& [last, holds] = source_.fail_safes[action.flow];
+    holds = port_.status(action.flow).fail_safe.has_value();
+    if (last.size() == FailSafes::most) last.pop_front();
+    last.push_back(action);
 }
 
 void LiveSource::on_gateway(const GatewayStatus& status) {

@@ -47,6 +47,7 @@ private:
     void on_reading(const Reading& reading) override;
     void on_status(const FlowStatus& status) override;
     void on_gateway(const GatewayStatus& status) override;
+    void on_failed_safe(const FailSafe& action) override;
     void on_directory(const Directory& directory) override;
     /// With the source's mutex held.
     void add_waiting();

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "punctual/controller/status.hpp"
 #include "punctual/net/machine_clock.hpp"
 #include "punctual/page/board.hpp"
 #include "punctual/plant/plant.hpp"
@@ -18,6 +19,14 @@ namespace punctual::page {
 struct Sample {
     Payload payload;
     net::MachineTime sampled;
+};
+
+/// What a valve of a live plant has reported.
+struct FailSafes {
+    static constexpr std::size_t most = 5;
+
+    std::deque<FailSafe> last;  ///< Oldest first.
+    bool holds = false;         ///< The valve has obeyed no command since the last.
 };
 
 /// All that the page is made from. A live plant's changes while it is served, so hold `mutex` to use any of it.
@@ -34,6 +43,7 @@ struct Source {
     Board board;
     /// A live plant's last readings.
     std::map<FlowId, Sample> newest;
+    std::map<FlowId, FailSafes> fail_safes;
     /// A live plant's time 0.
     std::optional<UtcTime> started;
     /// The times for which this process was held up, and so saw nothing of a live plant.

@@ -14,6 +14,13 @@ nlohmann::ordered_json instrument_json(const Source& source, std::size_t flow, n
     if (format.flow().direction == Direction::down) {
         json["valve"] = {{"watchdog_ms", to_ms(format.watchdog())},
                          {"fail_safe", format.text(format.instrument().fail_safe)}};
+        if (const auto reported = source.fail_safes.find(format.flow().id); reported != source.fail_safes.end()) {
+            json["valve"]["failed_safe"] = reported->second.holds;
+            for (const FailSafe& action : reported->second.last) {
+                json["valve"]["actions"].push_back({{"time_ms", to_ms(action.at.time_since_epoch())},
+                                                    {"text", format.text(format.unpack(action.payload).numbers)}});
+            }
+        }
     }
     if (const auto newest = source.newest.find(format.flow().id); newest != source.newest.end()) {
         const Values values = format.unpack(newest->second.payload);

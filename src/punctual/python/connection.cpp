@@ -110,6 +110,8 @@ void Connection::on_command_result(const CommandResult& result) {
 
 void Connection::on_charge(FlowId flow, bool in_charge) { put(ChargeChange{flows_.at(flow).listed->name, in_charge}); }
 
+void Connection::on_failed_safe(const FailSafe& action) { put(FlowFailSafe{flows_.at(action.flow).listed, action}); }
+
 void Connection::on_directory(const Directory& directory) {
     if (version_ > 0) put(PlantChange{directory.version});
     version_ = directory.version;

@@ -40,6 +40,7 @@ private:
     void on_gateway(const GatewayStatus& status) override;
     void on_command_result(const CommandResult& result) override;
     void on_charge(FlowId flow, bool in_charge) override;
+    void on_failed_safe(const FailSafe& action) override;
     void on_directory(const Directory& directory) override;
     void put(Event event);
 

@@ -42,11 +42,16 @@ struct ChargeChange {
     bool in_charge = false;
 };
 
+struct FlowFailSafe {
+    std::shared_ptr<const ListedFlow> flow;
+    FailSafe action;
+};
+
 struct PlantChange {
     std::uint64_t version = 0;
 };
 
-using Event = std::variant<FlowReading, NamedStatus, NamedGateway, ChargeChange, PlantChange>;
+using Event = std::variant<FlowReading, NamedStatus, NamedGateway, ChargeChange, FlowFailSafe, PlantChange>;
 
 /// What the client's thread has for the program's. A reading leaves it within its deadline, or never.
 class Inbox {

@@ -201,12 +201,11 @@ py::tuple history(Session& session, const std::string& name, RowKind kind, std::
     HistoryQuery query{.kind = kind, .from_serial = from_serial, .limit = rows_at_a_time};
     if (from_us) query.from = UtcTime{Duration{*from_us}};
     if (to_us) query.to = UtcTime{Duration{*to_us}};
-    std::string spelling;
+    FlowEntry flow;
     std::optional<PastFormats> formats;
     std::future<History> coming = ask(session, [&](Connection& to) {
-        const FlowEntry flow = client::flow_named(with_removed(to.plant.directory()), name);
+        flow = client::flow_named(with_removed(to.plant.directory()), name);
         query.flow = flow.spec.id;
-        spelling = flow.name;
         formats.emplace(to.plant.directory(), query.flow);
         const auto answer = std::make_shared<std::promise<History>>();
         to.plant.history(query, [answer](History found) { answer->set_value(std::move(found)); });
@@ -214,7 +213,7 @@ py::tuple history(Session& session, const std::string& name, RowKind kind, std::
     });
     const History page = await(session, std::move(coming));
     const bool more = page.more && !page.rows.empty();
-    return py::make_tuple(to_python(page.rows, spelling, formats.value()),
+    return py::make_tuple(to_python(page.rows, flow, kind, formats.value()),
                           more ? std::optional(page.rows.back().serial + 1) : std::nullopt, page.incomplete);
 }
 

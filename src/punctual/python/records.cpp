@@ -90,10 +90,10 @@ py::object to_python(const ListedFlow& flow) {
 
 py::object to_python(const NamedStatus& named) {
     const FlowStatus& status = named.status;
-    return record("FlowStatus")(named.flow, name(status.state), name(status.cause), text(status.reason),
-                                seconds(status.deadline), status.q,
-                                status.bound ? py::cast(seconds(*status.bound)) : py::none(), status.hops,
-                                status.budget_left, status.in_charge, status.can_command());
+    return record("FlowStatus")(
+        named.flow, name(status.state), name(status.cause), text(status.reason), seconds(status.deadline), status.q,
+        status.bound ? py::cast(seconds(*status.bound)) : py::none(), status.hops, status.budget_left, status.in_charge,
+        status.can_command(), status.fail_safe.has_value());
 }
 
 py::object to_python(const NamedGateway& named) {
@@ -102,13 +102,21 @@ py::object to_python(const NamedGateway& named) {
 
 py::object to_python(const ChargeChange& change) { return record("ChargeChange")(change.flow, change.in_charge); }
 
+py::object to_python(const FlowFailSafe& failed) {
+    const auto& [flow, action] = failed;
+    const std::vector<double> numbers = flow->format.unpack(action.payload).numbers;
+    return record("FailSafe")(flow->name, datetime(action.at), seconds(action.uncertainty),
+                              first(flow->format, numbers), by_name(flow->format, numbers));
+}
+
 py::object to_python(const PlantChange& change) { return record("PlantChange")(change.version); }
 
-py::list to_python(const std::vector<HistoryRow>& rows, const std::string& flow, const PastFormats& formats) {
+py::list to_python(const std::vector<HistoryRow>& rows, const FlowEntry& flow, RowKind asked,
+                   const PastFormats& formats) {
     const py::object utc = record("utc");
     const py::object stored_value = record("StoredValue");
     const py::object stored_command = record("StoredCommand");
-    const py::str flow_name(flow);
+    const py::str flow_name(flow.name);
     py::list made;
     for (const HistoryRow& row : rows) {
         const py::object time = utc(row.at.time_since_epoch().count());
@@ -117,15 +125,22 @@ py::list to_python(const std::vector<HistoryRow>& rows, const std::string& flow,
                 record("StoredStatus")(flow_name, time, name(static_cast<FlowState>(row.code)), text(row.text)));
             continue;
         }
-        const auto [format, values, is_certain] = formats.unpack(row.payload);
-        const py::tuple fields =
-            py::make_tuple(flow_name, row.serial, time, seconds(row.uncertainty), bytes(row.payload),
-                           first(format, values.numbers), by_name(format, values.numbers), values.fault);
+        // A valve that has no fail-safe value reports none.
+        const auto [format, values, is_certain] = row.payload.empty() ? StoredValues{} : formats.unpack(row.payload);
+        const py::tuple fields = py::make_tuple(
+            flow_name, row.kind == RowKind::fail_safe ? 0 : row.serial, time, seconds(row.uncertainty),
+            bytes(row.payload), first(format, values.numbers), by_name(format, values.numbers), values.fault);
         py::dict units;
         for (const Variable& each : format.variables()) units[py::str(each.name)] = each.units;
-        made.append(row.kind == RowKind::command ? stored_command(*fields, name(static_cast<CommandOutcome>(row.code)),
-                                                                  text(row.text), py::arg("units") = units)
-                                                 : stored_value(*fields, py::arg("units") = units));
+        const py::dict named(py::arg("units") = units,
+                             py::arg("quality") = name(quality_of(values, row, flow.spec.direction)));
+        if (asked != RowKind::command) {
+            made.append(stored_value(*fields, **named));
+        } else if (row.kind == RowKind::fail_safe) {
+            made.append(stored_command(*fields, name(Quality::fail_safe), "watchdog", **named));
+        } else {
+            made.append(stored_command(*fields, name(static_cast<CommandOutcome>(row.code)), text(row.text), **named));
+        }
     }
     return made;
 }

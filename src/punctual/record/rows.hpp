@@ -73,6 +73,8 @@ public:
     virtual void add(const StoredRow& row) = 0;
     /// No promise rests on these, so a sink that only judges may leave them.
     virtual void add_gateway(const GatewayRow& /*row*/) {}
+    /// A valve's watchdog has just fired. Only checkers keep that.
+    virtual void add_watchdog(FlowId /*flow*/) {}
     virtual void add_links(TrueTime /*at*/, const wire::NodeLinks& /*links*/) {}
 };
 

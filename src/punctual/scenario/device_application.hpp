@@ -20,7 +20,7 @@ public:
 
     void on_command(Instant now, FlowId flow, const Payload& payload) override;
     /// A scenario's valves have no position to make safe.
-    void on_watchdog(Instant /*now*/, FlowId /*flow*/) override {}
+    void on_watchdog(Instant /*now*/, FlowId flow) override { setting_.rows.add_watchdog(flow); }
 
 private:
     ApplicationSetting setting_;

@@ -225,6 +225,7 @@ void CheckedRun::tally_history(Outcome& outcome) const {
     outcome.tally.insert({{"history_answers", history.answers},
                           {"history_answers_unsure", history.unsure},
                           {"history_rows", history.rows},
+                          {"history_fail_safes", history.fail_safes},
                           {"history_rows_gone", history.gone},
                           {"trials_losing_two_disks", loses_two},
                           {"trials_relisting", !trial_.relistings.empty()},

@@ -147,6 +147,7 @@ void HistoryChecker::check_answer(const Question& question, const History& histo
     std::vector<bool> returned(messages.size());
     std::array<std::size_t, 2> newest{};
     for (const HistoryRow& row : history.rows) {
+        if (row.kind == RowKind::fail_safe) continue;
         const auto index = ledger_.find(question.flow, view(row.payload));
         if (!index) return fail("history_altered", question, "a row was never sent");
         const Ledger::Message& message = messages[*index];
@@ -158,6 +159,42 @@ void HistoryChecker::check_answer(const Question& question, const History& histo
     }
     check_gaps(question, returned, !history.incomplete.empty());
     check_warning(question, history.incomplete);
+    check_fail_safes(question, history);
+}
+
+void HistoryChecker::check_fail_safes(const Question& question, const History& history) {
+    const std::vector<TrueTime>& firings = ledger_.fail_safes(question.flow);
+    auto next = firings.begin();
+    TrueTime last_move = TrueTime::min();
+    bool follows_firing = false;
+    for (const HistoryRow& row : history.rows) {
+        if (row.kind != RowKind::fail_safe) {
+            const Ledger::Message& message =
+                ledger_.messages(question.flow)[ledger_.find(question.flow, view(row.payload)).value()];
+            const TrueTime obeyed = message.handed_over.at(number(message.issuer)).value_or(last_move);
+            if (std::exchange(follows_firing, false) && obeyed < last_move)
+                fail("history_order", question, "the watchdog fired after the command obeyed " + at_time(obeyed));
+            last_move = obeyed;
+            continue;
+        }
+        ++tally_.fail_safes;
+        next = std::find_if(next, firings.end(), [&](TrueTime fired) {
+            const Duration drift = drift_by(simulation_.now());
+            return clocks_step_ || (fired >= last_move && utc(fired) >= row.at - drift &&
+                                    utc(fired) <= row.at + row.uncertainty + drift);
+        });
+        if (next == firings.end()) {
+            return fail("history_fail_safe", question,
+                        fmt::format("the watchdog did not fire {}, or not at that place among the receipts",
+                                    at_time(TrueTime{row.at - sim::midnight})));
+        }
+        follows_firing = !clocks_step_;
+        last_move = *next++;
+    }
+}
+
+Duration HistoryChecker::drift_by(TrueTime time) const {
+    return scaled(time.time_since_epoch(), simulation_.plant().radio.hardware.clock_ppm * 1e-6) + 2us;
 }
 
 void HistoryChecker::check_gaps(const Question& question, const std::vector<bool>& returned, bool warns) {
@@ -198,8 +235,7 @@ void HistoryChecker::check_warning(const Question& question, const std::string& 
 void HistoryChecker::check_time(const Question& question, const HistoryRow& row, TrueTime sent) {
     const auto& directory = simulation_.plant().directory;
     if (clocks_step_ || directory.flows[number(question.flow)].spec.direction == Direction::down) return;
-    // Nothing corrects a gateway's time of day in the simulator.
-    const Duration drift = scaled(sent.time_since_epoch(), simulation_.plant().radio.hardware.clock_ppm * 1e-6) + 2us;
+    const Duration drift = drift_by(sent);
     if (utc(sent) < row.at - drift || utc(sent) > row.at + row.uncertainty + drift) {
         fail("history_time", question,
              fmt::format("the reading sent {} is {} ms after its stated time, with an uncertainty of {} ms",

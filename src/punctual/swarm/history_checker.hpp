@@ -16,6 +16,7 @@ public:
     struct Tally {
         std::uint64_t answers = 0;
         std::uint64_t rows = 0;
+        std::uint64_t fail_safes = 0;
         std::uint64_t unsure = 0;   ///< Answers that said that they may be incomplete.
         std::uint64_t gone = 0;     ///< Rows on no disk that were asked about. The others leave those answers out.
         std::uint64_t lacking = 0;  ///< Answers that lacked an acknowledged row within the retention, so had to warn.
@@ -51,6 +52,8 @@ private:
     };
 
     void check_answer(const Question& question, const History& history);
+    /// Each such row must be a firing of its own of the valve's watchdog, at its time and between the right receipts.
+    void check_fail_safes(const Question& question, const History& history);
     void check_gaps(const Question& question, const std::vector<bool>& returned, bool warns);
     void check_warning(const Question& question, const std::string& warning);
     void check_copies(TrueTime end);
@@ -58,6 +61,8 @@ private:
     /// Those on the disks of the gateways that run.
     [[nodiscard]] std::set<RollbackWitnesses::Row> rows_at_hand() const;
     void ask_about(FlowId flow, const Ledger::Message& message);
+    /// Nothing corrects a gateway's time of day in the simulator, so that may be this far off by then.
+    [[nodiscard]] Duration drift_by(TrueTime time) const;
     void check_time(const Question& question, const HistoryRow& row, TrueTime sent);
     void fail(const char* kind, const Question& question, const std::string& detail);
 

@@ -35,6 +35,7 @@ public:
     void add(const PathRow& row) override { witness_.record_->add(row); }
     void add(const StoredRow& row) override { witness_.record_->add(row); }
     void add_gateway(const GatewayRow& row) override { witness_.record_->add_gateway(row); }
+    void add_watchdog(FlowId flow) override { witness_.ledger_.failed_safe(witness_.now_(), flow); }
 
     void on_charge(FlowId flow, bool in_charge) override {
         if (in_charge) witness_.ledger_.took_charge(party_.value(), flow);

@@ -292,10 +292,11 @@ struct Custody {
 };
 
 /// A `gateway` row is a change in a gateway's state, and has the gateway's address for its flow.
-/// No application is given the last two kinds. A `dropped` row says that a controller gave up rows of the kind `code`
+/// No application is given the next two kinds. A `dropped` row says that a controller gave up rows of the kind `code`
 /// from its span of time. A `carried` row is a gateway's word for a command whose issuer may have left no row.
+/// A `fail_safe` row is a valve's own report of such an action: see fail_safe_rows.hpp.
 /// A gateway stores and serves the rows of a later release's kinds like any others.
-enum class RowKind : std::uint8_t { arrival, status, command, gateway, dropped, carried };
+enum class RowKind : std::uint8_t { arrival, status, command, gateway, dropped, carried, fail_safe };
 
 /// One line of a flow's history. Flow, kind and serial name it, and it never changes.
 struct HistoryRow {
@@ -316,6 +317,14 @@ struct HistoryRow {
         return std::tie(self.flow, self.kind, self.serial, self.at, self.uncertainty, self.payload, self.code,
                         self.text, self.payload.label);
     }
+};
+
+/// Valves' fail-safe actions, which are on two disks.
+struct FailSafes {
+    std::vector<HistoryRow> rows;
+    /// It answers a `Hello`, with each valve's last action and the serial and time of its last receipt.
+    bool recalled = false;
+    static auto fields(auto& self) { return std::tie(self.rows, self.recalled); }
 };
 
 /// Changes of status and outcomes of commands, to be kept like readings. Sent to one gateway, and again to
@@ -343,9 +352,11 @@ struct HistoryRequest {
     std::uint32_t limit = 0;
     /// For commands: also give the `carried` rows and the receipts, and all three from just outside the span too.
     bool with_carried = false;
+    /// Also give the flow's rows of this kind from the whole span, as the reply's `changes`.
+    std::optional<RowKind> with_changes;
     static auto fields(auto& self) {
         return std::tie(self.request, self.flow, self.kind, self.from, self.to, self.from_serial, self.limit,
-                        self.with_carried);
+                        self.with_carried, self.with_changes);
     }
 };
 
@@ -359,8 +370,11 @@ struct HistoryReply {
     std::string loss;
     /// The gateways whose own replies are needed, and must have no gap.
     std::vector<SoleHolder> sole_holders;
+    std::vector<HistoryRow> changes;  ///< Changes of status come without their reasons, and from a little earlier too.
+    bool too_many_changes = false;    ///< There are then none.
     static auto fields(auto& self) {
-        return std::tie(self.request, self.rows, self.more, self.gap, self.loss, self.sole_holders);
+        return std::tie(self.request, self.rows, self.more, self.gap, self.loss, self.sole_holders, self.changes,
+                        self.too_many_changes);
     }
 };
 
@@ -382,7 +396,7 @@ using ToGateway = std::variant<Hello, ClockBeat, Command, Claims, Checkpoints, N
                                LastArrivalsWanted, StatusesWanted>;
 using ToController = std::variant<Pulse, Evidence, Claims, Checkpoints, NotesKept, HistoryReply, DirectoryUpdate,
                                   StillSearching, Statuses, CheckpointsKept, Custody, CheckpointsOffered, ClaimsEcho,
-                                  LinkPage, Fences, LastArrivals, GatewayStates>;
+                                  LinkPage, Fences, LastArrivals, GatewayStates, FailSafes>;
 
 }  // namespace punctual::wire
 

@@ -214,7 +214,7 @@ struct Fields<Arrival> {
 template <>
 struct Fields<Grant> {
     static auto of(auto& self) {
-        auto& [flow, state, spare] = self;
+        auto& [flow, state, spare, only_on_the_air] = self;
         return std::tie(flow, state, spare);
     }
 };

@@ -14,7 +14,9 @@ Duration in_seconds(std::int64_t count) {
     return std::chrono::seconds(std::clamp(count, -most, most));
 }
 
-bool allows_any_time(const HistoryRow& reading) { return reading.code == after_clock_step && reading.text.empty(); }
+bool allows_any_time(const HistoryRow& reading) {
+    return (reading.code & after_clock_step) != 0 && reading.text.empty();
+}
 
 /// The times that copies of this reading may state.
 std::vector<TimeSpan> dates_of(const HistoryRow& reading) {
@@ -34,12 +36,13 @@ void take_dates(HistoryRow& kept, const HistoryRow& copy) {
         for (const auto& [from, to] : dates_of(*row)) shifts.insert(date_shift(from - kept.at, to - kept.at));
     }
     kept.text = allows_any_time(kept) || allows_any_time(copy) ? "" : to_text(shifts);
-    kept.code = after_clock_step;
+    kept.code |= after_clock_step;
 }
 
 bool is_copy(const HistoryRow& first, const HistoryRow& second) {
     // Labels are not compared. Old stores have copies of a row that earlier gateways labelled at different times.
     if (first.kind != second.kind || first.payload != second.payload) return false;
+    if (first.kind == RowKind::fail_safe) return true;
     if (first.kind != RowKind::arrival) {
         return std::tie(first.at, first.uncertainty, first.code, first.text) ==
                std::tie(second.at, second.uncertainty, second.code, second.text);
@@ -68,7 +71,10 @@ void add_once(HistoryRows& rows, HistoryRow row) {
     std::vector<HistoryRow>& alike = rows[row.serial];
     const auto copy = std::ranges::find_if(alike, [&](const HistoryRow& other) { return is_copy(row, other); });
     if (copy != alike.end()) {
-        if (row.kind == RowKind::arrival && (copy->code | row.code) == after_clock_step) take_dates(*copy, row);
+        if (row.kind == RowKind::arrival) {
+            if (((copy->code | row.code) & after_clock_step) != 0) take_dates(*copy, row);
+            copy->code |= row.code;
+        }
         // That copy was stored before the upgrade, and the units may have changed since.
         if (row.kind != RowKind::arrival && row.payload.label.meaning == Meaning::unstated) *copy = std::move(row);
         return;

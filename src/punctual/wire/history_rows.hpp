@@ -14,9 +14,11 @@ namespace punctual::wire {
 /// Two controllers may also choose one serial for their rows. A page never ends among the rows of a serial.
 using HistoryRows = std::map<Serial, std::vector<HistoryRow>>;
 
-/// The `code` of an arrival that was stored just after its gateway's time of day had stepped. Another gateway's copy
+/// A bit in the `code` of an arrival that was stored just after its gateway's time of day had stepped. Another copy
 /// may then state another time, which the row's `text` gives as shifts. Rows of 0.3.0 have none, and allow any time.
 inline constexpr std::uint8_t after_clock_step = 1;
+/// A bit in the `code` of a reading: no controller had its flow admitted, as far as the gateway knew.
+inline constexpr std::uint8_t heard_unadmitted = 2;
 
 /// From a row's date to that of a possible copy: the least and the most, in seconds.
 using DateShift = std::pair<std::int64_t, std::int64_t>;

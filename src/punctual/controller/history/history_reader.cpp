@@ -38,6 +38,20 @@ bool is_valve(const Directory& directory, FlowId flow) {
     return std::ranges::any_of(directory.flows, listed) || std::ranges::any_of(directory.past.flows, removed);
 }
 
+/// The kind of the changes that bear on the rows that a query asks for.
+std::optional<RowKind> changes_for(const HistoryQuery& query, const Directory& directory) {
+    if (query.kind != RowKind::arrival && query.kind != RowKind::command) return std::nullopt;
+    if (is_valve(directory, query.flow))
+        return query.with_fail_safes ? std::optional(RowKind::fail_safe) : std::nullopt;
+    return query.kind == RowKind::arrival ? std::optional(RowKind::status) : std::nullopt;
+}
+
+/// A removed valve's is not known. Commands of that time are put in order by their serials, but for a start's first.
+Duration deadline_of(const Directory& directory, FlowId flow) {
+    const auto entry = std::ranges::find(directory.flows, flow, [](const FlowEntry& each) { return each.spec.id; });
+    return entry != directory.flows.end() ? std::min(entry->spec.deadline, longest_life) : longest_life;
+}
+
 /// Of the rows with one serial, the commands that were asked for. A gateway's row stands in for the issuer's. So does
 /// a receipt from before `settled`, by when either would have been stored.
 std::vector<HistoryRow> commands_among(std::vector<HistoryRow> rows, const HistoryQuery& query, UtcTime settled) {
@@ -166,9 +180,10 @@ void HistoryReader::ask(Instant now, Job job) {
                    query.kind,
                    within_wire_range(query.from),
                    within_wire_range(query.to),
-                   query.from_serial,
+                   job.page_from,
                    static_cast<std::uint32_t>(wanted),
-                   query.kind == RowKind::command && is_valve(directory_, query.flow)};
+                   query.kind == RowKind::command && is_valve(directory_, query.flow),
+                   changes_for(query, directory_)};
     job.asked.clear();
     job.asked_at = now;
     job.replies.clear();
@@ -196,6 +211,7 @@ void HistoryReader::end_page(Instant now, Job job) {
         if (reply.more && !reply.rows.empty()) {
             whole_until = std::min(reply.rows.back().serial, whole_until.value_or(reply.rows.back().serial));
         }
+        job.changes.take(reply);
         for (HistoryRow& row : reply.rows) {
             if (!receipts || !merged.contains(row.serial)) add_once(merged, std::move(row));
         }
@@ -206,20 +222,34 @@ void HistoryReader::end_page(Instant now, Job job) {
         if (job.request.with_carried) alike = commands_among(std::move(alike), job.query, settled);
         if (alike.empty()) continue;
         answer.more = answer.rows.size() >= job.query.limit;
-        if (answer.more) break;
-        for (HistoryRow& row : alike) {
-            if (row.kind == RowKind::arrival) {
-                row.code = 0;
-                row.text.clear();
-            }
-            answer.rows.push_back(std::move(row));
+        if (answer.more) {
+            job.next_row = alike.front();
+            break;
         }
+        std::ranges::move(alike, std::back_inserter(answer.rows));
     }
     if (answer.more || !whole_until) {
+        complete(job);
         finish(std::move(job));
     } else {
-        job.query.from_serial = *whole_until + 1;
+        job.page_from = *whole_until + 1;
         ask(now, std::move(job));
+    }
+}
+
+void HistoryReader::complete(Job& job) const {
+    History& answer = job.answer;
+    const bool are_readings = job.request.with_changes == RowKind::status;
+    if (are_readings) job.changes.mark(answer.rows);
+    for (HistoryRow& row : answer.rows) {
+        if (row.kind == RowKind::fail_safe) row = shown_fail_safe(std::move(row), answer.incomplete);
+        if (row.kind != RowKind::arrival) continue;
+        if (!are_readings) row.code = 0;
+        row.text.clear();
+    }
+    if (job.request.with_changes == RowKind::fail_safe) {
+        job.changes.interleave(answer, job.query, job.next_row ? &*job.next_row : nullptr,
+                               deadline_of(directory_, job.query.flow));
     }
 }
 

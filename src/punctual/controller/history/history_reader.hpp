@@ -4,7 +4,7 @@
 #include <map>
 
 #include "punctual/controller/explain/roster.hpp"
-#include "punctual/controller/history.hpp"
+#include "punctual/controller/history/flow_changes.hpp"
 
 namespace punctual::control {
 
@@ -27,9 +27,12 @@ public:
 
 private:
     struct Job {
-        HistoryQuery query;  ///< Its `from_serial` moves on with each page.
+        HistoryQuery query;
+        Serial page_from = query.from_serial;
         std::function<void(History)> done;
         History answer;
+        FlowChanges changes;
+        std::optional<HistoryRow> next_row;  ///< The first that the limit has left out.
         wire::HistoryRequest request;
         Instant asked_at;
         Instant give_up_at;
@@ -51,6 +54,8 @@ private:
     void ask(Instant now, Job job);
     void follow_links(Instant now, Job& job);
     void end_page(Instant now, Job job);
+    /// Gives the rows their last form, once all have come.
+    void complete(Job& job) const;
     void finish(Job job);
     /// Whether that gateway may hold one of a row's two copies.
     [[nodiscard]] bool is_needed(Address gateway) const;

@@ -109,6 +109,12 @@ std::optional<Grant> GrantIssuer::on_refused(Instant now, FlowId flow) {
     return asked.grant;
 }
 
+std::optional<Grant> GrantIssuer::on_stored(Instant now, const FailSafeEvidence& last) {
+    if (is_busy(now) && now < stored_at_ + busy_spare_cost) return std::nullopt;
+    stored_at_ = now;
+    return Grant{.flow = last.flow, .stored = last.id};
+}
+
 void GrantIssuer::on_traffic(Instant now, Direction direction) {
     traffic_.add(now, direction == Direction::down ? messages_per_command : 1);
 }

@@ -38,6 +38,8 @@ public:
     std::optional<Grant> on_stray(Instant now, FlowId flow);
     /// Likewise for a sensor's or valve's message that fitted no serial. The report that answers has the whole of it.
     std::optional<Grant> on_refused(Instant now, FlowId flow);
+    /// The answer to a valve whose fail-safe actions have been stored. Without one, the valve reports them again.
+    std::optional<Grant> on_stored(Instant now, const FailSafeEvidence& last);
 
 private:
     struct Entry {
@@ -73,6 +75,7 @@ private:
     std::vector<Entry> entries_;  ///< By flow number.
     Instant paid_until_ = Instant::min();
     Instant stray_at_ = Instant::min();
+    Instant stored_at_ = Instant::min();  ///< Of the last answer to a valve.
 };
 
 }  // namespace punctual::mesh

@@ -65,6 +65,10 @@ public:
     /// Call it just before a reading is submitted, so that the two share their frames. Times reach the controller too
     /// roughly to show that this reading came too soon, and its own may be the last that gets through.
     void tell_of_gap(Instant now, Serial serial, Duration gap);
+    /// The message is no proof of life, so a closed valve may send it too.
+    void tell_of_fail_safes(Instant now, const FailSafeReport& report) {
+        submit(now, report.next_serial, {.fail_safes = report}, {});
+    }
 
     /// Whether the flow's budget is too small for its news to be held on the way.
     [[nodiscard]] bool urgent() const { return urgent_; }

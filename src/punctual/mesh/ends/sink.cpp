@@ -47,6 +47,12 @@ Meaning Sink::original(FlowId flow, Meaning meaning) const {
     return found != fillings_.end() ? found->second.original(meaning) : meaning;
 }
 
+Label Sink::label_for(FlowId flow, Meaning meaning) const {
+    const Label& in_force = flows_[number(flow)]->label;
+    const bool is_current = original(flow, meaning) == original(flow, in_force.meaning);
+    return is_current ? in_force : Label{.meaning = meaning, .outdated = true};
+}
+
 Sink::Terms Sink::terms_of(const FlowSpec& spec, Meaning meaning) const {
     return {spec.deadline, spec.direction == Direction::down ? original(spec.id, meaning) : meaning};
 }
@@ -206,8 +212,8 @@ std::optional<Serial> Sink::serial_of(Instant now, const FlowSpec& spec, const M
     if (message.kind == Kind::proof) {
         const std::optional<ProofBody> body = decode_proof(contents.payload);
         if (!body) return std::nullopt;
-        if (body->report)
-            return contents.is_of(body->report->next_serial) ? std::optional(body->report->next_serial) : std::nullopt;
+        if (const std::optional<Serial> whole = body->whole_serial())
+            return contents.is_of(*whole) ? whole : std::nullopt;
     }
     return windows_[number(message.flow)].find(message, contents, spec, sent_after(now, spec, message));
 }
@@ -216,8 +222,7 @@ bool Sink::take(Instant now, const Flow& flow, const Message& message) {
     const auto [terms, has_other_key] = match(now, flow, message);
     const FlowSpec spec = with_deadline(flow.spec, terms.deadline);
     Contents contents = (has_other_key ? *flow.other_key : flow.key).open(message, spec, terms.meaning);
-    const bool is_current = original(spec.id, terms.meaning) == original(spec.id, flow.label.meaning);
-    contents.payload.label = is_current ? flow.label : Label{.meaning = terms.meaning, .outdated = true};
+    contents.payload.label = label_for(spec.id, terms.meaning);
     const bool taken = message.kind == Kind::proof ? take_proof(now, spec, message, contents)
                                                    : take_payload(now, spec, message, contents);
     taken ? keys_.on_heard(spec.device, has_other_key) : guesses_.on_wrong(now, tries_a_message);
@@ -260,8 +265,14 @@ bool Sink::take_proof(Instant now, const FlowSpec& spec, const Message& message,
     const Instant sent = sent_after(now, spec, message);
     const std::optional<Serial> serial = serial_of(now, spec, message, contents);
     Listing& listing = *flows_[number(message.flow)];
-    KeyDoubt& doubt = body && body->report ? listing.reports : listing.proofs;
+    KeyDoubt& doubt = body && body->whole_serial() ? listing.reports : listing.proofs;
     if (!believe(doubt, message.flow, contents, serial, sent)) return false;
+    if (body->fail_safes) {
+        std::vector<FailSafeEvidence> actions = body->fail_safes->unpack(spec.id, sent, now);
+        for (FailSafeEvidence& action : actions) action.payload.label = label_for(spec.id, body->fail_safes->meaning);
+        if (spec.direction == Direction::down) listener_.on_fail_safes(now, actions);
+        return true;
+    }
     Proof proof{.flow = message.flow, .next_serial = *serial, .sent_after = sent, .short_gap = body->short_gap};
     proof.weak_hop = message.weak_hop;
     if (body->report) {

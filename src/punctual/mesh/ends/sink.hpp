@@ -111,7 +111,9 @@ private:
     const Flow* find_known(FlowId flow);
     /// Lists the terms that devices' files may have. Call it before `flows_` has the new rows.
     void list_changes(const Directory& directory, const FlowLabels& labels);
-    /// Those of a device whose file has this row. A receipt has the meaning with which its command was sealed.
+    /// The label of a known flow's payload that its device made with this meaning.
+    [[nodiscard]] Label label_for(FlowId flow, Meaning meaning) const;
+    /// The terms of a device whose file has this row. A receipt has the meaning with which its command was sealed.
     [[nodiscard]] Terms terms_of(const FlowSpec& spec, Meaning meaning) const;
     /// Makes sure that a listed flow's messages are tried with this meaning, which the lists need not know.
     void expect_meaning(FlowId flow, Meaning meaning);

@@ -19,6 +19,8 @@ constexpr std::size_t most_to_repeat = 32;
 constexpr Duration slow_way_up = 200ms;
 /// The lists may have been changed back, and a program may send no command until the valve is admitted.
 constexpr Duration verdict_life = 60s;
+/// A region's valves get their way up at one instant, so each looks for it again at a random time within this.
+constexpr Duration way_up_poll = 2s;
 
 }  // namespace
 
@@ -59,6 +61,10 @@ void Valve::close(Instant now) {
 
 void Valve::hasten_watchdog(Instant now) {
     if (watchdog_at_ != never) watchdog_at_ = now;
+}
+
+void Valve::on_grant(Instant now, const Grant& grant) {
+    grant.stored ? fail_safes_.on_stored(*grant.stored) : reporter_.report_from(now);
 }
 
 Duration Valve::patience() const { return listener_.watchdog_time(flow_); }
@@ -222,6 +228,7 @@ void Valve::hand_over(Instant now, const Command& command, Fence fence) {
     if (listener_.accepts(flow_.id, payload)) {
         arm_watchdog(now);
         fail_safe_at_ = never;
+        fail_safes_.on_command(now);
         listener_.on_command(now, flow_.id, payload);
         give_receipt(now, command);
     } else {
@@ -295,6 +302,7 @@ void Valve::on_wakeup(Instant now) {
     if (now >= receipts_due()) send_receipts(now);
     run_watchdog(now);
     if (!closed_ && now >= reporter_.due()) report(now);
+    if (now >= fail_safes_.due()) report_fail_safes(now);
 }
 
 /// Either call to the application may throw, and the fail-safe value is then still owed.
@@ -306,9 +314,17 @@ void Valve::run_watchdog(Instant now) {
     }
     if (now < fail_safe_at_) return;
     fail_safe_at_ = now + patience();
-    if (const std::optional<Payload> value = listener_.fail_safe_value(flow_.id))
-        listener_.on_fail_safe(now, flow_.id, *value);
+    const std::optional<Payload> value = listener_.fail_safe_value(flow_.id);
+    if (value) listener_.on_fail_safe(now, flow_.id, *value);
     fail_safe_at_ = never;
+    fail_safes_.add(now, next_serial_, value.value_or(Payload{}));
+}
+
+void Valve::report_fail_safes(Instant now) {
+    // The flow may have been removed, and a gateway that has restarted since will never answer.
+    if (closed_ && fail_safes_.is_unanswered()) return fail_safes_.give_up();
+    if (!way_up(now)) return fail_safes_.put_off(now + context_.random.between(way_up_poll / 4, way_up_poll));
+    reporter_.tell_of_fail_safes(now, fail_safes_.report(now, next_serial_, context_.carrier.is_crowded()));
 }
 
 std::optional<PathReport> Valve::way_up(Instant now) {
@@ -333,7 +349,7 @@ void Valve::report(Instant now) {
 Instant Valve::next_wakeup() const {
     const Instant release = waiting_.empty() || waits_for_flash() ? never : release_time(waiting_.front());
     return std::min({release, next_fence_ ? woken_at_ + flash_poll : never, watchdog_at_, fail_safe_at_, receipts_due(),
-                     closed_ ? never : reporter_.due()});
+                     fail_safes_.due(), closed_ ? never : reporter_.due()});
 }
 
 }  // namespace punctual::mesh

@@ -2,6 +2,7 @@
 
 #include "punctual/core/fading_rate.hpp"
 #include "punctual/mesh/device.hpp"
+#include "punctual/mesh/ends/fail_safe_log.hpp"
 #include "punctual/mesh/ends/guess_ration.hpp"
 #include "punctual/mesh/ends/key_doubt.hpp"
 #include "punctual/mesh/ends/source.hpp"
@@ -26,8 +27,8 @@ public:
     void hasten_watchdog(Instant now);
     /// Takes a command in, if it has that `meaning`. `on_wakeup` hands it over.
     void on_command(Instant now, Message command, Meaning meaning, GuessRation& guesses);
-    /// A valve is sent one only if a gateway can't make out its messages.
-    void on_grant(Instant now) { reporter_.report_from(now); }
+    /// A grant says that fail-safe actions have been stored, or else that a gateway can't make out the messages.
+    void on_grant(Instant now, const Grant& grant);
     void on_wakeup(Instant now);
     [[nodiscard]] Instant next_wakeup() const;
     [[nodiscard]] const FlowSpec& flow() const { return flow_; }
@@ -66,6 +67,7 @@ private:
     [[nodiscard]] Duration patience() const;
     void arm_watchdog(Instant now);
     void run_watchdog(Instant now);
+    void report_fail_safes(Instant now);
 
     FlowSpec flow_;
     Instant device_started_;
@@ -73,6 +75,7 @@ private:
     DeviceListener& listener_;
     const FreshClock& clock_;
     Reporter reporter_;
+    FailSafeLog fail_safes_{context_.blocks.report()};
     KeyDoubt doubt_;
     Serial next_serial_;
     Serial fence_;                      ///< What the flash holds.

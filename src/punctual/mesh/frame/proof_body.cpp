@@ -11,7 +11,7 @@ namespace punctual::mesh {
 namespace {
 
 // The first byte has a heartbeat's verdict, or else one of these.
-constexpr std::uint8_t gap_code = 6;
+constexpr std::uint8_t gap_code = 6;  ///< A gap has one more byte. With more than that, it is a `FailSafeReport`.
 constexpr std::uint8_t report_code = 7;
 static_assert(number(Verdict::over_rate) < gap_code);
 
@@ -194,12 +194,14 @@ bool take_sibling(ByteReader& reader, ProofBody::Sibling& sibling, Serial block)
 }  // namespace
 
 Payload encode(const ProofBody& proof, Serial serial) {
-    const std::uint8_t code = proof.report ? report_code : proof.short_gap ? gap_code : number(proof.verdict);
+    const std::uint8_t code = proof.report ? report_code : proof.is_heartbeat() ? number(proof.verdict) : gap_code;
     Payload payload{static_cast<std::uint8_t>(code * ProofBody::beats + proof.beat % ProofBody::beats)};
     if (proof.report) {
         put_report(payload, *proof.report);
     } else if (proof.short_gap) {
         put_uint(payload, ByteTime::floor(*proof.short_gap), 1);
+    } else if (proof.fail_safes) {
+        std::ranges::copy(encoded(*proof.fail_safes), std::back_inserter(payload));
     } else {
         for (const ProofBody::Sibling& sibling : proof.siblings) put_sibling(payload, sibling, serial / serial_block);
     }
@@ -214,6 +216,9 @@ std::optional<ProofBody> decode_proof(const Payload& payload, Serial serial) {
     bool sound = true;
     if (code == report_code) {
         sound = take_report(reader, proof.report.emplace(ProofBody::Report{}));
+    } else if (code == gap_code && reader.left() > 1) {
+        proof.fail_safes = punctual::decode<FailSafeReport>(reader.take(reader.left()));
+        sound = proof.fail_safes && proof.fail_safes->is_well_formed();
     } else if (code == gap_code) {
         proof.short_gap = ByteTime::decode(static_cast<std::uint32_t>(reader.take_uint(1)));
     } else {

@@ -4,10 +4,11 @@
 
 #include "punctual/core/evidence.hpp"
 #include "punctual/core/grant.hpp"
+#include "punctual/mesh/frame/fail_safe_report.hpp"
 
 namespace punctual::mesh {
 
-/// The payload of a `Kind::proof` message: a heartbeat, a report, or word of a short gap.
+/// The payload of a `Kind::proof` message: a heartbeat, a report, word of a short gap, or a valve's fail-safe actions.
 struct ProofBody {
     struct Report {
         PathReport path;
@@ -38,12 +39,18 @@ struct ProofBody {
     /// Modulo `beats`. It dates the proof (see occasions.hpp), and keeps two of an idle flow from looking like copies.
     std::uint8_t beat = 0;
     std::optional<Report> report;
-    std::optional<Duration> short_gap;  ///< Never with a report.
-    /// These two are only a heartbeat's.
+    std::optional<Duration> short_gap;         ///< Never with a report.
+    std::optional<FailSafeReport> fail_safes;  ///< Always alone.
+    /// The verdict and the siblings are only a heartbeat's.
     Verdict verdict = Verdict::fits;
     boost::container::static_vector<Sibling, most_siblings> siblings;
 
-    [[nodiscard]] bool is_heartbeat() const { return !report && !short_gap; }
+    [[nodiscard]] bool is_heartbeat() const { return !report && !short_gap && !fail_safes; }
+    /// The message's own serial, if the body has all of it.
+    [[nodiscard]] std::optional<Serial> whole_serial() const {
+        if (report) return report->next_serial;
+        return fail_safes ? std::optional(fail_safes->next_serial) : std::nullopt;
+    }
 };
 
 /// Siblings are shorter in the block of the message's own `serial`.

@@ -82,6 +82,7 @@ void code_grant(auto& io, auto& grant) {
     io.field(grant.flow, 16);
     io.field(grant.state, 3);
     io.field(grant.spare, 1);
+    io.maybe(grant.stored, [&](auto& id) { io.field(id, fail_safe_id_bits); });
 }
 
 }  // namespace

@@ -35,7 +35,8 @@
  *
  * @typedef {{state: string, missed: number, mean_ms: number | null, longest_ms: number | null,
  *            bound_ms: number | null, deadline_ms: number, budget: number, budget_left: number | null}} FlowStep
- * @typedef {{description: string, valve?: {watchdog_ms: number, fail_safe: string},
+ * @typedef {{description: string, valve?: {watchdog_ms: number, fail_safe: string, failed_safe?: boolean,
+ *                                          actions?: {time_ms: number, text: string}[]},
  *            newest?: {text: string, quality: string, fault: string, fresh_for_ms: number}}} Instrument
  * @typedef {{name: string, first: number, steps: FlowStep[], instrument?: Instrument}} FlowSeries
  *

@@ -21,6 +21,11 @@ export function showValues(instrument, askedAt) {
   if (valve) {
     const action = valve.fail_safe ? `it goes to ${valve.fail_safe}` : "its watchdog fires";
     line.append(element("span", `After ${valve.watchdog_ms} ms without a command, ${action}.`, "note"));
+    const times = (valve.actions || [])
+      .map(({ time_ms, text }) => new Date(time_ms).toLocaleTimeString() + (text ? ` (${text})` : ""))
+      .reverse();
+    if (valve.failed_safe) line.append(element("b", `Failed safe at ${times.shift()}, and no command since`, "not-good"));
+    if (times.length) line.append(element("span", `Failed safe earlier at ${times.join(", ")}.`, "note"));
   }
   if (!newest) return;
   // The server may stop answering, and the value must not stay good.

@@ -6,12 +6,12 @@ from typing import Any, Literal
 
 from . import _native
 from ._native import Reading, RowKind
-from .records import (ChargeChange, Flow, FlowStatus, GatewayStatus, PlantChange, StoredCommand, StoredStatus,
-                      StoredValue, microseconds)
+from .records import (ChargeChange, FailSafe, Flow, FlowStatus, GatewayStatus, PlantChange, StoredCommand,
+                      StoredStatus, StoredValue, microseconds)
 from .valve import Valve
 
 Role = Literal["observer", "primary", "standby"]
-Event = Reading | FlowStatus | GatewayStatus | ChargeChange | PlantChange
+Event = Reading | FlowStatus | GatewayStatus | ChargeChange | FailSafe | PlantChange
 
 
 class IncompleteHistory(Exception):
@@ -104,11 +104,15 @@ class Plant:
         return Valve(self._session, flow)
 
     def history(self, flow: str, start: datetime | None = None, end: datetime | None = None) -> Iterator[StoredValue]:
-        """A sensor's readings, or a valve's receipts, from `start` and before `end`. May raise IncompleteHistory."""
+        """A sensor's readings, or a valve's receipts and fail-safe actions, from `start` and before `end`.
+
+        May raise IncompleteHistory.
+        """
         return self._rows(flow, RowKind.arrival, start, end)
 
     def command_history(self, flow: str, start: datetime | None = None,
                         end: datetime | None = None) -> Iterator[StoredCommand]:
+        """A valve's commands, with its fail-safe actions among them."""
         return self._rows(flow, RowKind.command, start, end)
 
     def status_history(self, flow: str, start: datetime | None = None,

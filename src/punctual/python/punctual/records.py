@@ -4,8 +4,8 @@ from datetime import UTC, datetime, timedelta
 from typing import Literal
 
 FlowState = Literal["pending", "admitted", "degraded", "refused", "closed"]
-Quality = Literal["good", "degraded", "stale", "fault"]
-Outcome = Literal["confirmed", "not_sent", "unknown"]
+Quality = Literal["good", "degraded", "stale", "fault", "fail_safe"]
+Outcome = Literal["confirmed", "not_sent", "unknown", "fail_safe"]
 
 EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 
@@ -64,6 +64,8 @@ class FlowStatus:
     budget_left: int
     in_charge: bool
     can_command: bool
+    failed_safe: bool = False
+    """The valve has reported a `FailSafe`, and has obeyed no command since."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -78,6 +80,16 @@ class ChargeChange:
     """This connection has taken a valve over, or has lost it to another controller."""
     flow: str
     in_charge: bool
+
+
+@dataclass(frozen=True, slots=True)
+class FailSafe:
+    """A valve's watchdog fired between `time` and `uncertainty` later. `values` is empty if it has none for that."""
+    flow: str
+    time: datetime
+    uncertainty: float
+    value: float
+    values: dict[str, float] = field(hash=False)
 
 
 @dataclass(frozen=True, slots=True)
@@ -99,6 +111,8 @@ class StoredValue:
     fault: str
     units: dict[str, str] = field(hash=False, kw_only=True, default_factory=dict)
     """Of each of `values`, as its sender had them. They may differ from the flow's present ones."""
+    quality: Quality = field(kw_only=True, default="good")
+    """A reading is "degraded" if its flow was not admitted. A valve's "fail_safe" row has the serial 0."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,0 +1,76 @@
+#include "punctual/controller/history/flow_changes.hpp"
+
+#include <fmt/core.h>
+
+#include "punctual/controller/status.hpp"
+#include "punctual/wire/fail_safe_rows.hpp"
+#include "punctual/wire/history_rows.hpp"
+
+namespace punctual::control {
+
+void FlowChanges::take(wire::HistoryReply& reply) {
+    for (HistoryRow& change : reply.changes) changes_.try_emplace(change.serial, std::move(change));
+    too_many_ = too_many_ || reply.too_many_changes;
+}
+
+void FlowChanges::mark(std::vector<HistoryRow>& readings) const {
+    std::map<UtcTime, bool> admitted_from;
+    if (!too_many_) {
+        for (const auto& [serial, change] : changes_) {
+            // After the clocks have been set back, the later change holds from its own date.
+            admitted_from.erase(admitted_from.lower_bound(change.at), admitted_from.end());
+            admitted_from[change.at] = change.code == number(FlowState::admitted);
+        }
+    }
+    for (HistoryRow& reading : readings) {
+        auto first = admitted_from.upper_bound(reading.at);
+        if (first != admitted_from.begin()) --first;
+        const bool admitted = (reading.code & wire::heard_unadmitted) == 0 &&
+                              std::all_of(first, admitted_from.upper_bound(reading.at + reading.uncertainty),
+                                          [](const auto& stretch) { return stretch.second; });
+        reading.code = number(admitted ? FlowState::admitted : FlowState::degraded);
+    }
+}
+
+void FlowChanges::interleave(History& answer, const HistoryQuery& query, const HistoryRow* next,
+                             Duration deadline) const {
+    if (too_many_ && answer.incomplete.empty())
+        answer.incomplete = "the valve failed safe too often to list that among its commands: ask for a shorter time";
+    std::vector<const HistoryRow*> actions;
+    for (const auto& [id, action] : changes_) {
+        const bool is_of_earlier_answer =
+            query.from_serial > 0 && (answer.rows.empty() || wire::comes_after(answer.rows.front(), action, deadline));
+        if (is_of_earlier_answer || (next != nullptr && !wire::comes_after(*next, action, deadline))) continue;
+        if (action.at + action.uncertainty >= query.from && action.at < query.to) actions.push_back(&action);
+    }
+    std::ranges::stable_sort(actions, {}, &HistoryRow::at);
+
+    // Only the rows that the valve obeyed are in order of time: a controller that has been replaced may go on sending.
+    const std::vector<HistoryRow> commands = std::exchange(answer.rows, {});
+    std::vector<std::vector<HistoryRow>::const_iterator> obeyed;
+    for (auto row = commands.begin(); row != commands.end(); ++row) {
+        if (row->kind == RowKind::arrival || row->code == number(CommandOutcome::confirmed)) obeyed.push_back(row);
+    }
+    auto rest = commands.begin();
+    for (const HistoryRow* action : actions) {
+        const auto is_later = [&](const HistoryRow& row) { return wire::comes_after(row, *action, deadline); };
+        const auto obeyed_later = std::ranges::partition_point(obeyed, [&](auto row) { return !is_later(*row); });
+        const auto earliest = obeyed_later == obeyed.begin() ? rest : std::max(rest, obeyed_later[-1] + 1);
+        const auto place = std::find_if(earliest, commands.end(), is_later);
+        answer.rows.insert(answer.rows.end(), std::exchange(rest, place), place);
+        answer.rows.push_back(shown_fail_safe(*action, answer.incomplete));
+        answer.rows.back().serial = place == commands.begin() ? 0 : place[-1].serial;
+    }
+    answer.rows.insert(answer.rows.end(), rest, commands.end());
+}
+
+HistoryRow shown_fail_safe(HistoryRow action, std::string& incomplete) {
+    if (const std::uint32_t forgotten = wire::forgotten_before(action); forgotten > 0 && incomplete.empty()) {
+        incomplete = fmt::format("the valve was cut off for so long that it forgot up to {} of its fail-safe actions",
+                                 forgotten);
+    }
+    action.text.clear();
+    return action;
+}
+
+}  // namespace punctual::control

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+
+#include "punctual/controller/history.hpp"
+
+namespace punctual::control {
+
+/// What happened to a flow around the rows that a query asks for: a sensor's changes of state, or a valve's fail-safe
+/// actions. The gateways find them in the same pass over their disks.
+class FlowChanges {
+public:
+    void take(wire::HistoryReply& reply);
+
+    /// Gives each of a sensor's readings its `code`, in the place of the gateway's.
+    void mark(std::vector<HistoryRow>& readings) const;
+    /// Puts the actions in their places among a valve's commands or receipts. Each is in just one answer of a series:
+    /// the one with the row before it. `next` is the first row of the next answer, if there is `more`.
+    void interleave(History& answer, const HistoryQuery& query, const HistoryRow* next, Duration deadline) const;
+
+private:
+    std::map<Serial, HistoryRow> changes_;
+    bool too_many_ = false;
+};
+
+/// Turns a stored action into the row that applications get, and notes if the valve has forgotten earlier ones.
+HistoryRow shown_fail_safe(HistoryRow action, std::string& incomplete);
+
+}  // namespace punctual::control

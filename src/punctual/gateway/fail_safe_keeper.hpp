@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+
+#include "punctual/gateway/arrival_memory.hpp"
+#include "punctual/gateway/clients.hpp"
+#include "punctual/gateway/replicator.hpp"
+#include "punctual/gateway/wired_side.hpp"
+
+namespace punctual {
+
+/// Gets the fail-safe actions that valves report onto two disks, and only then tells the valve and the clients.
+class FailSafeKeeper {
+public:
+    struct Ports {
+        const GatewayConfig& config;
+        const PlantClock& clock;
+        Replicator& replicator;
+        const ArrivalMemory& arrivals;
+        const Clients& clients;
+        Outlet<wire::ToController>& to_clients;
+        MeshSide& mesh;
+    };
+
+    explicit FailSafeKeeper(const Ports& ports) : ports_(ports) {}
+
+    void on_reported(Instant now, const std::vector<FailSafeEvidence>& actions);
+    /// A peer has just had this gateway store the batch.
+    void add_copies(const wire::Batch& batch);
+    /// Tells a new client each listed valve's last action and receipt, as far as this start of the gateway knows them.
+    void on_hello(LinkId client, const Directory& lists) const;
+
+private:
+    void remember(const wire::HistoryRow& action);
+
+    Ports ports_;
+    std::map<FlowId, wire::HistoryRow> last_;
+};
+
+}  // namespace punctual

@@ -1,0 +1,80 @@
+#include "punctual/mesh/ends/fail_safe_log.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "punctual/mesh/frame/bits.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+/// A valve that keeps failing safe reports no more often than this, and then several actions at once.
+constexpr Duration report_gap = 1s;
+/// Valves that get no air for their commands fail safe all the time, and their reports must not take the rest.
+constexpr Duration crowded_report_gap = 10s;
+/// The time for an answer doubles from the first of these to the second.
+constexpr Duration first_repeat_gap = 2s;
+constexpr Duration longest_repeat_gap = 32s;
+// An id has the low bits of the boot count, then the random number of the start, and then the count of its actions.
+constexpr int life_bits = 16;
+
+}  // namespace
+
+FailSafeLog::FailSafeLog(const BootReport& start)
+    : first_id_(low_bits((start.count << life_bits | start.life) << fail_safe_count_bits, fail_safe_id_bits)) {}
+
+void FailSafeLog::repeat_soon() {
+    repeat_at_ = Instant::min();
+    repeat_gap_ = {};
+}
+
+void FailSafeLog::on_command(Instant now) {
+    // The first command after an outage shows that a report may now get through.
+    if (std::exchange(awaits_command_, false) && repeat_at_ > now + first_repeat_gap) repeat_soon();
+}
+
+void FailSafeLog::add(Instant now, Serial next_serial, const Payload& value) {
+    if (entries_.size() == capacity) {
+        entries_.erase(entries_.begin());
+        ++first_id_;
+        ++forgotten_;
+    }
+    entries_.push_back({now, next_serial, value});
+    awaits_command_ = true;
+    repeat_soon();
+}
+
+void FailSafeLog::on_stored(FailSafeId last) {
+    // An answer to another start, or to a report that has been answered already, is out of this range.
+    const std::uint64_t place = number(last) - first_id_;
+    if (place >= entries_.size()) return;
+    entries_.erase(entries_.begin(), entries_.begin() + static_cast<std::ptrdiff_t>(place + 1));
+    entries_.shrink_to_fit();
+    first_id_ += place + 1;
+    forgotten_ = 0;
+    repeat_soon();
+}
+
+Instant FailSafeLog::due() const { return entries_.empty() ? never : std::max(earliest_, repeat_at_); }
+
+bool FailSafeLog::is_unanswered() const { return repeat_gap_ == longest_repeat_gap; }
+
+FailSafeReport FailSafeLog::report(Instant now, Serial next_serial, bool is_crowded) {
+    earliest_ = now + (is_crowded ? crowded_report_gap : report_gap);
+    repeat_gap_ = std::clamp(2 * repeat_gap_, first_repeat_gap, longest_repeat_gap);
+    repeat_at_ = now + repeat_gap_;
+
+    const Payload& value = entries_.front().value;
+    FailSafeReport report{.next_serial = next_serial, .first = FailSafeId{first_id_}, .forgotten = forgotten_};
+    report.set_value(value);
+    for (const Entry& entry : entries_) {
+        if (entry.value != value || entry.value.label != value.label) break;
+        report.actions.push_back({static_cast<std::uint64_t>((now - entry.at) / 1ms), next_serial - entry.next_serial});
+        if (report.fits()) continue;
+        report.actions.size() > 1 ? report.actions.pop_back() : report.set_value({});
+        break;
+    }
+    return report;
+}
+
+}  // namespace punctual::mesh

@@ -1,0 +1,59 @@
+#include <gmock/gmock.h>
+
+#include "gateway/cluster.hpp"
+
+namespace punctual::testing {
+namespace {
+
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+class FailSafeRows : public ::testing::Test {
+protected:
+    void report(std::size_t gateway, Duration age) {
+        cluster.act(gateway, [&](WiredSide& side, Instant now) {
+            side.on_fail_safes(now, {{.flow = valve, .id = FailSafeId{7}, .at = now - age, .uncertainty = 5ms}});
+        });
+    }
+    std::vector<wire::HistoryRow> stored_at(std::size_t gateway) {
+        return cluster.ask(gateway, {1, valve, wire::RowKind::fail_safe, {}, cluster.utc() + 1h, 0, 10}).rows;
+    }
+    [[nodiscard]] auto times_told() const {
+        return std::ranges::count_if(cluster.received, [](const auto& message) {
+            return std::holds_alternative<wire::FailSafes>(message.second);
+        });
+    }
+
+    Cluster cluster{3};
+};
+
+TEST_F(FailSafeRows, AreToldOnlyOnceTheyAreOnTwoDisks) {
+    cluster[1].sync_time = cluster[2].sync_time = 300ms;
+    report(0, 0s);
+    cluster.run_for(250ms);
+    EXPECT_EQ(times_told(), 0);
+    cluster.run_for(500ms);
+    EXPECT_EQ(times_told(), 1);
+}
+
+TEST_F(FailSafeRows, ThatAreReportedAgainToAnotherGatewayAreOneWithTheTrueTime) {
+    const UtcTime happened = cluster.utc() - 1h;
+    report(0, 1h);
+    cluster.run_for(10s);
+    report(1, 1h + 10s);
+    cluster.run_for(1s);
+    const std::vector<wire::HistoryRow> rows = stored_at(2);
+    ASSERT_THAT(rows, SizeIs(1));
+    EXPECT_LE(rows[0].at, happened);
+    EXPECT_GE(rows[0].at + rows[0].uncertainty, happened);
+    EXPECT_LT(rows[0].uncertainty, 2s);
+}
+
+TEST_F(FailSafeRows, CannotBeWrittenByAClient) {
+    cluster.send(0, wire::Notes{1, {{valve, wire::RowKind::fail_safe, 5, cluster.utc()}}});
+    cluster.run_for(10ms);
+    EXPECT_THAT(stored_at(0), IsEmpty());
+}
+
+}  // namespace
+}  // namespace punctual::testing

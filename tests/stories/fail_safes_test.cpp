@@ -1,0 +1,121 @@
+#include <gmock/gmock.h>
+
+#include "stories/story.hpp"
+
+namespace punctual {
+namespace {
+
+using swarm::Mishap;
+
+/// The swarm's checker sees to it that each row of a fail-safe action is true. These stories show that none is missing.
+class FailSafes : public Story, protected ControlListener {
+protected:
+    FailSafes() {
+        two_gateways();
+        gateway(0, 0);
+        repeater(1, 0);
+        valve = flow(2, 0, command);
+    }
+
+    void on_failed_safe(const FailSafe& action) override { told.push_back(action); }
+
+    /// Asks as `punctual history` does, so many rows at a time.
+    std::vector<HistoryRow> history(HistoryQuery query) {
+        std::vector<HistoryRow> rows;
+        for (bool more = true; more; query.from_serial = rows.back().serial + 1) {
+            std::optional<History> answer;
+            run().simulation().controller().act(
+                [&](ControlPort& port) { port.history(query, [&](History given) { answer = std::move(given); }); });
+            while (!answer) run().simulation().run_for(10ms);
+            EXPECT_EQ(answer->incomplete, "");
+            rows.insert(rows.end(), answer->rows.begin(), answer->rows.end());
+            more = answer->more;
+        }
+        return rows;
+    }
+
+    /// The valve's moves until then, as "F" for the watchdog and "c" for a run of commands, from its log and from
+    /// history.
+    void expect_moves(Duration until, const std::string& expected) {
+        std::multimap<TrueTime, char> log;
+        for (const TrueTime fired : run().ledger().fail_safes(valve)) log.emplace(fired, 'F');
+        for (const auto& message : messages(valve)) {
+            for (const auto& obeyed : message.handed_over) {
+                if (obeyed) log.emplace(*obeyed, 'c');
+            }
+        }
+        const auto add = [](std::string& moves, char move) {
+            if (move == 'F' || !moves.ends_with(move)) moves += move;
+        };
+        std::string own;
+        for (const auto& [time, move] : log) add(own, move);
+        EXPECT_EQ(own, expected);
+        for (const RowKind kind : {RowKind::arrival, RowKind::command}) {
+            for (const std::size_t limit : {1, 7, 1000}) {
+                std::string stored;
+                for (const HistoryRow& row : history({valve, kind, {}, sim::midnight + until, 0, limit})) {
+                    if (row.code == number(CommandOutcome::confirmed))
+                        add(stored, row.kind == RowKind::fail_safe ? 'F' : 'c');
+                }
+                EXPECT_EQ(stored, expected) << "in pages of " << limit;
+            }
+        }
+    }
+
+    /// What a client that starts now is told.
+    FlowStatus status_for_a_newcomer() {
+        sim::ControllerNode& newcomer = run().simulation().add_controller({.role = ControllerRole::observer});
+        run().simulation().run_for(1s);
+        FlowStatus found;
+        newcomer.act([&](ControlPort& port) { found = port.status(valve); });
+        return found;
+    }
+
+    FlowId valve;
+    std::vector<FailSafe> told;
+};
+
+TEST_F(FailSafes, AreStoredWhileNoControllerRuns) {
+    trial.mishaps.push_back({Mishap::Kind::controller_off, 30s, 10s});
+    begin(120s);
+    run_until(35s);
+    EXPECT_TRUE(status_for_a_newcomer().fail_safe);
+    run_until(50s);
+    EXPECT_FALSE(status_for_a_newcomer().fail_safe);
+    expect_moves(50s, "FcFc");
+    end();
+}
+
+TEST_F(FailSafes, OfAValveThatWasCutOffAreStoredAndToldOnceItIsBack) {
+    happens(30s, 20s, event::Obstruct{{device_of(valve)}, 100});
+    sim::Simulation& simulation = begin(150s);
+    run_until(25s);
+    simulation.controller().act([&](ControlPort& port) { port.subscribe(*this); });
+    run_until(100s);
+    EXPECT_THAT(told, testing::SizeIs(1));
+    EXPECT_FALSE(status(valve).fail_safe);
+    expect_moves(100s, "FcFc");
+    end();
+}
+
+TEST_F(FailSafes, OfAValveThatRestartsComeAfterTheCommandsOfItsLastStart) {
+    happens(30s, 5s, event::PowerOff{{device_of(valve)}});
+    begin(150s);
+    run_until(100s);
+    const std::size_t firings = run().ledger().fail_safes(valve).size();
+    expect_moves(100s, firings > 1 ? "FcFc" : "Fc");
+    EXPECT_EQ(firings, 2);
+    end();
+}
+
+TEST_F(FailSafes, OutlastAnOutageOfAllGatewaysAndThenTheLossOfADisk) {
+    happens(30s, 10s, event::PowerOff{{0, 1, 2}});
+    happens(90s, 2s, event::PowerOff{{0}, event::PowerOff::Disk::empty});
+    begin(180s);
+    run_until(120s);
+    expect_moves(120s, "FcFc");
+    end();
+}
+
+}  // namespace
+}  // namespace punctual
