@@ -113,8 +113,10 @@ class Installed(ProgramTest):
 
         reader = "--access", "state/clients/hmi"
         for kind in "readings", "commands", "receipts", "status":
-            before = (self.scratch / f"history/{kind}.jsonl").read_text().splitlines()
-            now = self.punctual("history", "--kind", kind, "--json", *reader).splitlines()
+            before = list(map(json.loads, (self.scratch / f"history/{kind}.jsonl").read_text().splitlines()))
+            now = list(map(json.loads, self.punctual("history", "--kind", kind, "--json", *reader).splitlines()))
+            for row in now:
+                row.pop("quality", None)  # That release did not print it.
             self.assertEqual([row for row in now if row in before], before)
         self.assertEqual(*(
             [(row["flow"], row["unit"], row["value_address"]) for row in csv.DictReader(table.splitlines())]
