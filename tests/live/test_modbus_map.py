@@ -79,7 +79,7 @@ class ModbusMap(ServingTest):
         self.finish(server, interrupt=True)
         for flow, repeated, once in (("XV.OUT", {0}, [1]), ("XV2.OUT", {0}, [1]), ("PUMP.OUT", {0, 900}, [1200]),
                                      ("CV.OUT", {0, 1}, [42.5, -1.5])):
-            sent = [row["value"] for row in self.attempt("history", flow)]
+            sent = [row["value"] for row in self.attempt("history", "--kind=commands", flow)]
             self.assertEqual([value for value in sent if value not in repeated], once, flow)
 
         self.serve("--allow-writes", "--high-word-first")
