@@ -4,6 +4,7 @@ import csv
 from case_test import CaseTest
 from known_issue import below, expect_known_issue
 from program import SOURCE
+from seed_gates import FIRST_SEED
 
 BACK_AT_S = 17
 SCENARIO = f"""duration_s = 32
@@ -20,7 +21,8 @@ class AllGatewaysRestart(CaseTest):
     def seconds_to_first_delivery(self) -> float:
         scenario = self.scratch / "s.toml"
         scenario.write_text(SCENARIO)
-        self.punctual("sim", SOURCE / "plants/pilot", scenario, "--record", self.scratch / "record")
+        self.punctual("sim", SOURCE / "plants/pilot", scenario, f"--seed={FIRST_SEED}",
+                      "--record", self.scratch / "record")
         with open(self.scratch / "record/delivered.csv") as file:
             waits = [int(row["t_us"]) / 1e6 - BACK_AT_S for row in csv.DictReader(file)]
         return min(wait for wait in waits if wait > 0)

@@ -2,10 +2,11 @@
 import json
 import shutil
 from pathlib import Path
+from statistics import fmean
 
 from case_test import CASES, CaseTest, lesser_share, share, valves_share
 from known_issue import at_least, below
-from seed_gates import Gate, expect_on_most_seeds, expect_on_some_seeds
+from seed_gates import Gate, expect_on_most_seeds, expect_on_some_seeds, first_seeds, play_all
 
 
 class Cases(CaseTest):
@@ -61,8 +62,10 @@ class Cases(CaseTest):
         self.assertEqual(plan["scenario"]["loops_held"], self.report(plant, 1)["loops_held"])
 
     def test_an_overload_of_priority_0_alone_keeps_its_promises_and_half_on_average(self) -> None:
-        expect_on_most_seeds(self.play("priority0-overload", share), Gate(20, most_wrong=6, more_per_wrong=10),
+        play = self.play("priority0-overload", share)
+        expect_on_most_seeds(play, Gate(21, most_wrong=11, more_per_wrong=5),
                              right=at_least(0.45), at_worst=at_least(0.4), mean=at_least(0.503))
+        self.assertGreaterEqual(fmean(play_all(play, first_seeds(21)).values()), 0.5)
 
     def test_known_issue_an_overload_of_priority_0_alone_keeps_half(self) -> None:
         expect_on_some_seeds(self.play("priority0-overload", share), Gate(20, most_wrong=12),

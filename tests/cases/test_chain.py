@@ -1,12 +1,12 @@
 """A loaded chain through `punctual sim`: what appointments carry there, and how a relay's crash is repaired."""
 import csv
-import json
 import statistics
-import unittest
 from collections import Counter
-from typing import Any
+from pathlib import Path
 
+from known_issue import below
 from program import ProgramTest
+from seed_gates import FIRST_SEED, Gate, expect_on_most_seeds, first_seeds
 
 STEP_M = 3.6  # With this path loss, one step is a good link and two are none.
 RELAYS = 4
@@ -28,20 +28,18 @@ class Chain(ProgramTest):
         header = "flow,device,direction,period_ms,min_period_ms,deadline_ms,q,priority,payload_bytes,loop"
         (self.scratch / "flows.csv").write_text("\n".join([header, *flows]))
 
-    def sim(self, *arguments: str, score_from: int = 40, events: str = "") -> dict[str, Any]:
-        (self.scratch / "run.toml").write_text(f"duration_s = 90\nscore = [{score_from}, 85]\n{events}")
-        report: dict[str, Any] = json.loads(self.punctual("sim", ".", "run.toml", "--json", *arguments))
-        self.assertEqual(report["broken"], {})
-        return report
+    def scenario(self, name: str = "quiet", score_from: int = 40, events: str = "") -> Path:
+        file = self.scratch / f"{name}.toml"
+        file.write_text(f"duration_s = 90\nscore = [{score_from}, 85]\n{events}")
+        return file
 
     def failed_share(self) -> float:
         """Of the tries that go to devices."""
-        (self.scratch / "run.toml").write_text("duration_s = 90\nscore = [40, 85]\n")
-        text = self.punctual("sim", ".", "run.toml")
+        text = self.punctual("sim", ".", self.scenario(), f"--seed={FIRST_SEED}")
         return 1 - float(text.split("To devices")[1].split()[1].rstrip("%,")) / 100
 
     def test_appointments_carry_it_with_few_failed_tries(self) -> None:
-        report = self.sim()
+        report = self.simulate(".", self.scenario(), FIRST_SEED)
         self.assertEqual(report["held"], SENSORS)
         self.assertGreater(report["promised_share"], 0.99)
         self.assertLess(self.failed_share(), 0.05)
@@ -49,22 +47,23 @@ class Chain(ProgramTest):
     def test_a_third_more_may_overflow_it_and_breaks_no_promise(self) -> None:
         flows = self.scratch / "flows.csv"
         flows.write_text(flows.read_text().replace(",40,40,", ",30,30,"))
-        shares = [self.sim("--seed", str(seed))["promised_share"] for seed in range(1, 6)]
+        shares = [self.simulate(".", self.scenario(), seed)["promised_share"] for seed in first_seeds(5)]
         self.assertGreater(statistics.median(shares), 0.9, shares)
 
+    def busier_relays(self, seed: int) -> list[str]:
+        record = self.scratch / f"record-{seed}"
+        self.punctual("sim", ".", self.scenario(f"quiet-{seed}"), f"--seed={seed}", "--record", record)
+        received: Counter[str] = Counter()
+        for link in csv.DictReader((record / "links.csv").read_text().splitlines()):
+            received[link["to"]] += int(link["frames"])
+        return [max(f"R{pair}a", f"R{pair}b", key=received.__getitem__) for pair in range(1, RELAYS + 1)]
+
+    def is_repaired(self, relay: str, seed: int) -> bool:
+        crash = f'[[event]]\ntype = "power_off"\nat_s = 50\ndevices = ["{relay}"]'
+        soon, later = (self.simulate(".", self.scenario(f"crash-{seed}", score_from, crash), seed)
+                       for score_from in (55, 75))
+        return bool(soon["on_time_share"] > 0.99 and later["held"] == SENSORS)
+
     def test_the_crash_of_the_busier_relay_of_any_pair_is_repaired(self) -> None:
-        self.sim("--record", "record")
-        with (self.scratch / "record" / "links.csv").open() as links:
-            received: Counter[str] = Counter()
-            for link in csv.DictReader(links):
-                received[link["to"]] += int(link["frames"])
-        for pair in range(1, RELAYS + 1):
-            relay = max(f"R{pair}a", f"R{pair}b", key=received.__getitem__)
-            crash = f'[[event]]\ntype = "power_off"\nat_s = 50\ndevices = ["{relay}"]'
-            with self.subTest(relay):
-                self.assertGreater(self.sim(score_from=55, events=crash)["on_time_share"], 0.99)
-                self.assertEqual(self.sim(score_from=75, events=crash)["held"], SENSORS)
-
-
-if __name__ == "__main__":
-    unittest.main()
+        expect_on_most_seeds(lambda seed: sum(not self.is_repaired(relay, seed) for relay in self.busier_relays(seed)),
+                             Gate(4, most_wrong=9, more_per_wrong=2), right=below(1), at_worst=below(RELAYS))

@@ -4,20 +4,21 @@ import random
 import statistics
 
 from program import SOURCE, ProgramTest
+from seed_gates import FIRST_SEED
 
 PILOT = SOURCE / "plants/pilot"
 
 
 class FalseStarts(ProgramTest):
     def play(self, first_s: float, last_s: float) -> list[dict[str, str]]:
-        draw = random.Random(1)
+        draw = random.Random(FIRST_SEED)
         events = [f'type = "power_off"\nat_s = 0\nfor_s = {draw.uniform(first_s, last_s):.3f}\n'
                   f'devices = ["{row["device"]}"]'
                   for row in csv.DictReader((PILOT / "devices.csv").read_text().splitlines())
                   if row["role"] != "gateway"]
         (self.scratch / "s.toml").write_text("\n[[event]]\n".join(["duration_s = 48\nscore = [40, 45]", *events]))
         record = self.scratch / f"from {first_s}"
-        self.punctual("sim", PILOT, "s.toml", "--record", record)
+        self.punctual("sim", PILOT, "s.toml", f"--seed={FIRST_SEED}", "--record", record)
         return list(csv.DictReader((record / "flows.csv").read_text().splitlines()))
 
     def test_their_paths_are_as_short_as_if_all_had_started_together(self) -> None:

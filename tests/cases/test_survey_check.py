@@ -2,6 +2,7 @@
 import csv
 
 from program import ProgramTest
+from seed_gates import FIRST_SEED
 
 DEVICES = ["device,role,x_m,y_m", "GW-1,gateway,0,0", "GW-2,gateway,0,2", "R,repeater,19,0", "S,sensor,20,0"]
 FLOWS = ["flow,device,direction,period_ms,deadline_ms,q", "S.PV,S,up,500,60,0.9"]
@@ -21,7 +22,7 @@ class PassingObstacle(ProgramTest):
         (self.scratch / "s.toml").write_text(SCENARIO.format(end_s=end_s, end_s_less_5=end_s - 5,
                                                              end_s_less_3=end_s - 3))
         record = self.scratch / f"until {end_s}"
-        self.punctual("sim", "plant", "s.toml", "--record", record)
+        self.punctual("sim", "plant", "s.toml", f"--seed={FIRST_SEED}", "--record", record)
         return int(next(csv.DictReader((record / "flows.csv").read_text().splitlines()))["hops"])
 
     def test_the_sensor_gets_its_direct_link_once_the_obstacle_has_gone(self) -> None:

@@ -2,6 +2,7 @@
 
 #include "change/simulated_apply.hpp"
 #include "stories/story.hpp"
+#include "support/first_seed.hpp"
 #include "support/known_issue.hpp"
 
 namespace punctual::change::changing_channels_test {
@@ -90,10 +91,10 @@ TEST(ChangingUnlikeChannels, KnownIssueFlowsAreMarkedIfMostAreNewAndChannelsDiff
     constexpr std::ptrdiff_t marked_with_no_change = 2;
     constexpr std::ptrdiff_t most_marked = 18;
     std::ptrdiff_t runs = 1;
-    std::ptrdiff_t marked = UnlikeChannels().marked_by_a_change(1);
+    std::ptrdiff_t marked = UnlikeChannels().marked_by_a_change(first_seed());
     EXPECT_LE(marked, most_marked);
     while (runs < 12 && (runs < 3 || marked <= runs * marked_with_no_change))
-        marked += UnlikeChannels().marked_by_a_change(++runs);
+        marked += UnlikeChannels().marked_by_a_change(first_seed() + runs++);
     expect_known_issue(
         marked, {.right = testing::Le(runs * marked_with_no_change), .at_worst = testing::Le(runs * most_marked)});
 }

@@ -4,13 +4,15 @@
 
 #include <nlohmann/json.hpp>
 
+#include "support/first_seed.hpp"
+
 namespace punctual {
 namespace {
 
 Plant pilot() { return load_plant(PUNCTUAL_SOURCE_DIR "/plants/pilot"); }
 
 TEST(GatewayRestarts, CostThePilotNoLoop) {
-    for (const std::uint64_t seed : {1, 2, 3}) {
+    for (std::uint64_t seed = first_seed(); seed < first_seed() + 3; ++seed) {
         const Report report = restart_in_turn(pilot(), Stop::planned, 20ms, seed);
         const auto summary = nlohmann::json::parse(report.json);
         EXPECT_TRUE(report.promises_kept) << report.text;
@@ -22,7 +24,7 @@ TEST(GatewayRestarts, CostThePilotNoLoop) {
 TEST(GatewayRestarts, BreakNoPromiseWhenTheyAreSlow) {
     for (const Stop stop : {Stop::planned, Stop::abrupt}) {
         for (const Duration gap : {500ms, 2000ms, 4000ms}) {
-            const Report report = restart_in_turn(pilot(), stop, gap, 1);
+            const Report report = restart_in_turn(pilot(), stop, gap, first_seed());
             EXPECT_TRUE(report.promises_kept) << report.text;
         }
     }

@@ -11,6 +11,7 @@ from figures.study import Study
 from known_issue import above, expect_known_issue
 from plantgen import scenarios
 from plantgen.files import read_plant
+from seed_gates import first_seeds
 
 
 class HerdingTest(unittest.TestCase):
@@ -22,7 +23,7 @@ class HerdingTest(unittest.TestCase):
         plant = study.make_plant("herd", "herd", "--period-ms=1000")
         alarm = study.make_scenario(plant, "doubled", scenarios.scenario(
             "The load doubles.", scenarios.alarms(read_plant(plant).flows, 60, 60, 500), until_s=120, tail_s=3))
-        for seed in range(1, 21):
+        for seed in first_seeds(20):
             jobs = [Job(PUNCTUAL, plant, alarm, seed)]
             lab.run(jobs)
             self.assertEqual(lab.failures, {})

@@ -13,6 +13,7 @@ from figures.lab import Lab
 from figures.study import Study
 from plantgen import scenarios
 from plantgen.files import read_plant
+from seed_gates import FIRST_SEED
 
 # Promised messages a second of the better of `mta` and `etx`, from bb34710's program on these same inputs.
 BASELINE_WITH_TWO_RADIOS = 201
@@ -37,8 +38,9 @@ class RegressionTest(unittest.TestCase):
             for name, flows in (("half", sensors[::2]), ("everyone", sensors)))
         herd = study.make_plant("herd", "herd", "--period-ms=2000")
         cold_start = study.make_scenario(herd, "start", scenarios.scenario("A cold start.", [], 60, 40, tail_s=3))
-        jobs = [Job(PUNCTUAL, plant, half), Job(PUNCTUAL, plant, everyone), Job(PUNCTUAL, herd, cold_start),
-                Job(PUNCTUAL, plant, half, arguments=("--set=radio.gateway_radios=2",))]
+        jobs = [Job(PUNCTUAL, plant, half, FIRST_SEED), Job(PUNCTUAL, plant, everyone, FIRST_SEED),
+                Job(PUNCTUAL, herd, cold_start, FIRST_SEED),
+                Job(PUNCTUAL, plant, half, FIRST_SEED, arguments=("--set=radio.gateway_radios=2",))]
         lab.run(jobs)
         assert not lab.failures, lab.failures
         cls.alarm, cls.overload, cls.herd, cls.two_radios = (run.summary for run in lab.runs(jobs))

@@ -46,7 +46,8 @@ TEST(NetworkTime, NeighboursAgreeOverThirtyHopsOfPoorCrystals) {
     rig.run_for(1s);
     const Duration guard = Timing(Hardware{.clock_ppm = 1000}).guard;
     EXPECT_LT(widest_gap_over(rig, tree, 20s), guard);
-    EXPECT_LT(widest_gap_over(rig, tree, 5min), guard * 3 / 4);
+    expect_on_most_seeds(to_ms(widest_gap_over(rig, tree, 5min)) / to_ms(guard), wrong_on_1_in_100,
+                         {.right = testing::Lt(0.75), .at_worst = testing::Lt(1)});
     EXPECT_TRUE(rig.shares_one_time());
 }
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/first_seed.hpp"
+
 namespace loops {
 namespace {
 
@@ -10,7 +12,7 @@ using namespace punctual;
 class Loops : public testing::Test {
 protected:
     void begin(std::vector<Event> events) {
-        run.emplace(plant, Scenario{.events = std::move(events)});
+        run.emplace(plant, Scenario{.seed = first_seed(), .events = std::move(events)});
         run->run_for(40s);
         ASSERT_LT(figures().worst_error, 1);
     }

@@ -2,6 +2,7 @@
 
 #include "punctual/sim/plant_builder.hpp"
 #include "punctual/sim/simulation.hpp"
+#include "support/first_seed.hpp"
 
 namespace punctual::blame_test {
 namespace {
@@ -46,7 +47,8 @@ protected:
         return builder.plant.directory.devices.at(device).name;
     }
     void begin(std::vector<Event> events) {
-        simulation.emplace(builder.plant, Scenario{.duration = 200s, .events = std::move(events)});
+        simulation.emplace(builder.plant,
+                           Scenario{.duration = 200s, .seed = first_seed(), .events = std::move(events)});
         simulation->run_for(50s);
         simulation->controller().act([&](ControlPort& port) { port.subscribe(marks); });
     }

@@ -3,6 +3,7 @@
 
 #include "punctual/sim/plant_builder.hpp"
 #include "punctual/sim/simulation.hpp"
+#include "support/first_seed.hpp"
 
 namespace punctual {
 namespace {
@@ -25,7 +26,7 @@ protected:
         builder.add_flow(builder.add_device(Role::actuator, {-5, -8}),
                          {.direction = Direction::down, .period = 250ms, .deadline = 200ms, .q = 0.9});
         for (const Position& place : movers) builder.add_device(Role::repeater, place);
-        sim::Simulation simulation(builder.plant, Scenario{.duration = 200s}, {});
+        sim::Simulation simulation(builder.plant, Scenario{.duration = 200s, .seed = first_seed()}, {});
         sim::ControllerNode& standby = simulation.add_controller({.name = "standby", .role = ControllerRole::standby});
         simulation.run_for(50s);
         standby.act([](ControlPort& port) { port.open(FlowId{0}); });

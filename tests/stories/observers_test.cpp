@@ -3,6 +3,7 @@
 
 #include "punctual/sim/plant_builder.hpp"
 #include "punctual/sim/simulation.hpp"
+#include "support/first_seed.hpp"
 #include "support/known_issue.hpp"
 
 namespace punctual {
@@ -47,7 +48,8 @@ protected:
     }
     /// Up to 50 s.
     void begin(std::vector<Event> events = {}) {
-        simulation.emplace(builder.plant, Scenario{.duration = 200s, .events = std::move(events)});
+        simulation.emplace(builder.plant,
+                           Scenario{.duration = 200s, .seed = first_seed(), .events = std::move(events)});
         simulation->run_for(50s);
         simulation->controller().act([&](ControlPort& port) { port.subscribe(stated); });
     }

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "punctual/swarm/checked_run.hpp"
+#include "support/first_seed.hpp"
 
 namespace punctual {
 namespace {
@@ -35,17 +36,18 @@ double mean_hops(std::uint64_t seed, std::optional<Duration> delay) {
 }
 
 TEST(PlannedPilot, DevicesThatStartDuringTheSurveyGetShortPaths) {
-    const double together = mean_hops(1, std::nullopt);
+    const double together = mean_hops(first_seed(), std::nullopt);
     ASSERT_GT(together, 1);
     double late = 0;
-    for (std::uint64_t seed = 1; seed <= seeds; ++seed) late = std::max(late, mean_hops(seed, 2s));
+    for (std::uint64_t seed = first_seed(); seed < first_seed() + seeds; ++seed)
+        late = std::max(late, mean_hops(seed, 2s));
     EXPECT_LE(late, 1.25 * together);
 }
 
 TEST(PlannedPilot, AReplacedTransmitterDeliversWithinFiveSeconds) {
     constexpr Duration replaced_at = 20s;
     Duration silence{};
-    for (std::uint64_t seed = 1; seed <= seeds; ++seed) {
+    for (std::uint64_t seed = first_seed(); seed < first_seed() + seeds; ++seed) {
         swarm::Trial trial = pilot(seed, 60s);
         const Directory& lists = trial.plant.directory;
         const FlowSpec flow = std::ranges::find(lists.flows, "PT-1021.PV", &FlowEntry::name)->spec;
@@ -66,7 +68,7 @@ TEST(PlannedPilot, AReplacedTransmitterDeliversWithinFiveSeconds) {
 
 TEST(PlannedPilot, LossesEndWithinThreeSecondsOfASplitOfTheWire) {
     double lost_share = 0;
-    for (std::uint64_t seed = 1; seed <= seeds; ++seed) {
+    for (std::uint64_t seed = first_seed(); seed < first_seed() + seeds; ++seed) {
         swarm::Trial trial = pilot(seed, 45s);
         trial.scenario.events.push_back({20s, 5s, event::Partition{{{{0}, true}, {{1, 2}}}}});
         swarm::CheckedRun run(trial);

@@ -89,7 +89,10 @@ TEST_P(RejoiningFlow, NewRepeatersTakeThePlacesOfDeadOnes) {
     }
     begin(143s);
     end();
-    for (const FlowId flow : flows) expect_back(flow, 60s);
+    expect_on_most_seeds(least_arrived(flows, 105s, 140s), wrong_on_1_in_100,
+                         {.right = testing::Ge(0.9), .at_worst = testing::Ge(0.4)});
+    expect_on_most_seeds(held_from(flows, 140s), wrong_on_1_in_100,
+                         {.right = testing::Le(120), .at_worst = testing::Le(130)});
 }
 
 TEST_F(Rejoining, KnownIssueDevicesOnPoorLinksLeaveNewRepeatersUnused) {

@@ -1,4 +1,5 @@
 #include "stories/story.hpp"
+#include "support/first_seed.hpp"
 #include "support/key_renewer.hpp"
 
 namespace punctual {
@@ -119,7 +120,7 @@ Duration longest_silence(const std::vector<swarm::Ledger::Message>& messages, Tr
     return longest;
 }
 
-/// On half of the pilot, the other gateways can barely reach GW-1's cell. The parameter is the seed.
+/// On half of the pilot, the other gateways can barely reach GW-1's cell. The parameter counts the seeds.
 class RevokingAsAGatewayBlinks : public testing::TestWithParam<int> {};
 
 TEST_P(RevokingAsAGatewayBlinks, StrandsNoCell) {
@@ -128,7 +129,7 @@ TEST_P(RevokingAsAGatewayBlinks, StrandsNoCell) {
     Directory& lists = trial.plant.directory;
     while (lists.devices.size() > 36) remove_device(lists, lists.devices.back().address);
     trial.plant.positions.resize(lists.devices.size());
-    trial.scenario.seed = GetParam();
+    trial.scenario.seed = first_seed() + GetParam();
     trial.scenario.duration = trial.scenario.score_until = 70s;
     trial.scenario.events.push_back({40600ms, 4s, event::PowerOff{{0}}});
     swarm::CheckedRun run(trial);
@@ -141,7 +142,7 @@ TEST_P(RevokingAsAGatewayBlinks, StrandsNoCell) {
         EXPECT_LT(to_seconds(longest_silence(run.ledger().messages(flow.spec.id), TrueTime{40s})), 9) << flow.name;
 }
 
-INSTANTIATE_TEST_SUITE_P(OnHalfThePilot, RevokingAsAGatewayBlinks, testing::Range(1, 4));
+INSTANTIATE_TEST_SUITE_P(OnHalfThePilot, RevokingAsAGatewayBlinks, testing::Range(0, 3));
 
 }  // namespace
 }  // namespace punctual
