@@ -1,0 +1,137 @@
+# Gates on seeds
+
+**The problem.** Any change to the mesh draws every run anew, and many tests passed only on their pinned seed. At 779c9f2a the stories failed on each of the seeds 2 to 6, and a new draw
+failed the swarm's 48 pinned trials nine times in ten. Four right fixes had been undone for that. So the suite selected for changes that disturb nothing.
+
+Every limit here was set once, from runs of 779c9f2a. A test that no measured seed failed was left as it was.
+
+## What was chosen
+
+| option | verdict |
+|---|---|
+| Lower each threshold until no seed fails | Looser for every seed, for the sake of one in 20 |
+| Play the old seeds, and more only after a failure | Can never catch more than the old test, since it fails only where that does |
+| None of 32, or else at most 4 of 128 | With 3% of seeds wrong it catches 28%, against 46% for none of 20. And one rule can't fit rates from 0.4% to 50% |
+| Compare with the parent commit | Doubles the cost, and lets quality sink in small steps |
+| Gate every story alike | Would excuse rare failures of assertions on safety, in 270 stories that were never seen to flip |
+| **Play more seeds than before, and `more_per_wrong` further ones for each wrong result** | Chosen. It is a sequential test with three numbers, whose chances have a closed form (`tools/design_gate.py`) |
+
+Each gate keeps the old threshold, and adds a floor for each seed. Shares also gate the mean of the right results, four standard errors away. A broken promise or rule on history fails on any seed.
+In C++ a gate runs its test again in a new process for each seed, so a story changes by one line, and its other assertions are now checked on at least six seeds.
+
+**No gate can have both fewer false alarms and more catches at every size of regression.** As a regression shrinks to nothing, the chance of catching it becomes the chance of a false alarm.
+So each table gives both, and shows where the old test still failed more often. Below that rate, a gate catches more only through its floor, its mean and the test's other assertions.
+
+## Stories and the tests of joining
+
+The quick stories were played on 41 to 47 seeds, and the tests of joining on 53. Those that failed on any were then played on 245 to 300.
+
+| test | wrong of 300 | gate | worst seen, floor |
+|---|---|---|---|
+| `AnothersAcknowledgement.CostsNoReading…` | 26 | 8 in 100 | 0.996, 0.99 |
+| `ShortFade.…AreForged` | 20 | 8 in 100 | 0, none |
+| `ChangingLinks.ALineOfNewcomers…` | 20 | 8 in 100 | 30 s, 40 s |
+| `PlannedMesh.ABranchThatComesLate…` | 19 | 8 in 100 | 0.675, 0.5 |
+| `Restarts.ASensorRestartsFiveTimes…`: silent lives; its return | 22; 10 | 8; 3 in 100 | 2, 3; 133.5 s, 136 s |
+| `PlansAfterFaults.UseARelay…`: the way back; the first detour | 12; 1 | 3; 1 in 100 | 4 hops, 4 |
+| `CutOff.…FromBehindAWall`, long cuts only: share; held | 6; 2 | 3; 1 in 100 | 0.54, 0.25; none |
+| `Disks.TwoGatewaysDie…`, its share only | 3 | 1 in 100 | 0.87, 0.5 |
+| `Orphan.Crosses…`, valves only: share; held | 3; 1 | 1 in 100 | 0, none |
+| `RejoiningFlow.NewRepeaters…`: held; share | 2 of about 300 | 1 in 100 | 126 s, 130 s; 0.61, 0.4 |
+| `KnownIssueSlowValves…`, beyond its old floor of 8 s (since fixed) | 13 | 3 in 100 | 9.8 s, 12 s |
+| `KnownIssueDevicesOnPoorLinks…`, `not_readmitted` | 57 | 6 seeds, 3 more each, 34 wrong | 2 flows, 3 |
+| four tests of joining, in seven figures | 1 to 4 | 1 or 3 in 100 | |
+| `WireTime.SurvivesEach…`, all returns under 100 ms | 215 of 244 | some of 60, and a mean under 225 ms | 310 ms, 320 ms |
+
+Where the floor is "none", only the swarm's rules bound a seed, and `ShortFade` does not run those. Three known issues did not show on 18, 97 and 146 seeds. They keep their floor on the first seed, and search on if it does not show.
+
+The chance of failing, old / new, by the true share of wrong seeds:
+
+| gate | seeds on average | unchanged | 3% | 5% | 10% | 15% | 20% | 50% |
+|---|---|---|---|---|---|---|---|---|
+| 1 in 100 | 8 | 1.2 / 0.03% | 3 / 1% | 5 / 9% | 10 / 42% | | 20 / 73% | 50 / 98% |
+| 3 in 100 | 12 | 4.2 / 0.08% | | 5 / 0% | 10 / 15% | | 20 / 69% | 50 / 98% |
+| 8 in 100 | 13 | 7.5 / 0.03% | | | 10 / 0% | 15 / 9% | 20 / 44% | 50 / 99% |
+
+**Planted loss.** A copy of 779c9f2a dropped a further share of all frames. Ten gates were played on 141 seeds at each level, and the results resampled. The chance that any of the ten fails:
+
+| further loss | none | 1% | 3% | 10% |
+|---|---|---|---|---|
+| old | 38% | 47% | 69% | 99% |
+| new | under 0.5% | 7% | 98% | 100% |
+
+So a loss of 1% added 9 points to the old tests' failures and 7 to the new, which is within the error. One gate alone can be weaker: at 10%, `ABranchThatComesLate` fails 11% of draws in its old form, and 0.5% now.
+Two of the gates were also really run on five draws at 3%, and failed nine times of ten. The old forms fail three times in ten.
+
+**A real one.** In their first run on later code, the gates failed "Charge lost readings by the latest time that they can have been sent". It overcharged a restarting sensor on 9 seeds of 100, against none of 300 before. Seed 1 had passed it.
+
+## Small plants
+
+| case | wrong | gate: seeds, more each, most wrong | unchanged | 3% | 5% | 10% | 15% | 20% |
+|---|---|---|---|---|---|---|---|---|
+| `priority-inversion` | 1 of 159 | 36, 36, 7 | 15 / 2.1% | 46 / 34% | 64 / 75% | 88 / 98% | 96 / 100% | |
+| `half-made-change` | 1 of 172 | 36, 36, 7 | 14 / 1.7% | 46 / 34% | 64 / 75% | 88 / 98% | 96 / 100% | |
+| `root-blinks` | 4 of 192 | 33, 18, 20 | 34 / 0.8% | 46 / 0% | 64 / 19% | 88 / 93% | 96 / 99% | |
+| `time-source-loop` | 4 of 143 | 31, 13, 16 | 41 / 1.1% | | 64 / 4% | 88 / 79% | 96 / 98% | |
+| `late-branch` | 7 of 127 | 24, 9, 30 | 62 / 0.9% | | | 88 / 21% | 96 / 86% | 99 / 98% |
+| `priority0-overload`, under 0.45 | 3 of 61 | 21, 5, 11 | 32 / 1.0% | | | 57 / 5% | 73 / 39% | 83 / 78% |
+
+These are the counts alone. The old 20 seeds, which passed, are in the rates too. **At 3% of seeds the first two are weaker than before,** though both forms then add 32 points to their false alarms. Matching 46% would cost each 5% of false alarms.
+With planted loss, on 29 to 70 seeds a level, and with the floor and the mean:
+
+| further loss | 1% | 3% | 10% |
+|---|---|---|---|
+| `root-blinks`, old / new | 44 / 0% | 44 / 0% | 89 / 96% |
+| `half-made-change` | 58 / 64% | 0 / 0% | 100 / 100% |
+
+| other gate | wrong | was | is | unchanged | as strict from about |
+|---|---|---|---|---|---|
+| jammed band | 5 of 86 | 4 of 24 | 25, 5, 21 | 3.6 / 0.8% | 17% |
+| a loaded relay's crash | 20 of 258 | 6 of 40 | 45, 4, 21 | 6.5 / 0.8% | 19% |
+| dead valves | 12 of 177 | 4 of 40 | 42, 7, 45 | 17 / 1.0% | 15% |
+| priority 3 on drawn plants | 8 of 110 | 6 of 50 | 53, 5, 37 | 12 / 1.0% | 20% |
+| `long-absent-root` | 20 of 42 | 14 of 20 | 30, 0, 22 | 5.7 / 2.1% | 85% |
+| the chain's four crashes | 7 of 41 | 0 of 1 | 4, 2, 9 | 18 / 0.8% | 46% |
+| `herd`, seeds with a late flow | 14 of 48 | 95% of flows on five good seeds | 24, 0, 14 | over 46 / 0.5% | 85% |
+
+Three old floors were broken by one seed in about 100: 0.8 on the jammed band, 0.3 on the narrow band, and a cost of 0.5 for priority 3. Each is now the threshold of a gate of its own, above a lower floor.
+`priority0-overload` keeps its floor of 0.4, though one seed of 61 came within 0.005 of it, and its mean of 0.5, now over 21 seeds. `herd` keeps its floor of 75% on 24 seeds.
+
+**One test was simply false.** Slow flows across ten hops were to be 97% on time with ordinary clocks. Seed 1 is, and 134 of 135 others are not: their mean is 87%. It is now a known issue, gated on the mean of 20 seeds.
+
+Five tests were dropped, since another asserts more of the same runs: the median or quartile of `half-made-change`, `late-branch` and `wifi-after-start`, and second copies of `one-way-trace` and `late-gateway`.
+
+## The swarm
+
+Of 286 runs that nobody had selected, 14 left a flow out. All other failures stay fatal, now on about 130 trials. `--luck` replays a trial's plant and faults with other chance, as a change to the mesh does.
+
+| gate | catches | unchanged |
+|---|---|---|
+| None of the 48 old trials is late in all of ten runs | A change that always breaks one of them: exactly as often as before | The worst is late in 3 runs of 10 |
+| 66 seeds, 9 more each, 35 wrong | 12% of draws at a rate of 8%, 55% at 10%, 89% at 12% and all at 15% | 1.0%, against 90% |
+| At most 4 of the 13 hard trials are late, in one of three runs | The old limit. Their causes are no longer limited, since unchanged code also shows `stuck` | about 0.2% |
+| The mean share on time of all 55 is at least 0.83 | With 10% more loss the mean was 0.81, and failed. With 3% it was 0.836, and passed | 0.844, with a standard error of 0.004 |
+
+The old test failed 98% of draws at a rate of 8%, and so more often than the new one. But it failed 90% with no regression, so its failure said nothing.
+With 3% and 10% more loss, three and four of its 48 trials were late, where a new draw alone makes about three so.
+The planted bugs of `tests/swarm/planted` were left: five of nine are caught by the first trial, and the rest within 11 s of a search that may go on for 300 trials.
+
+## What is not reached
+
+- **Some gates catch less than before:** `root-blinks` while under 10% of seeds are wrong and with 1 to 3% of planted loss, `time-source-loop` under 15%, `late-branch` and `priority0-overload` under 20%, `priority-inversion` and `half-made-change` under 4%,
+  the stories under 4, 9 or 16%, the swarm's count under 15%, and the other gates under the rates in their table.
+- **The whole suite still raises a false alarm on more than a few draws in 100.** The stories' gates add up to about 2%. Those of the small plants and the swarm add up to about 20%, most of it for doubt about their rates.
+  At the rates as measured, resampling gave 0.1% or less for each of the first five small plants.
+- Stories that flip on under 2% of seeds may not have been found. Three of the 41 first seeds each failed a story that no other seed did, so perhaps 7% of draws fail another.
+- Costly tests got few seeds: `late-gateway` 1, `wifi-after-start`, `two-islands-merge`, `two-power-dips` and `colliding-cells` 9 to 20, `test_regression.py` 2, and the large sites 0 or 1. None failed, so they are unchanged,
+  but that a known issue now searches on. `test_regression.py` holds 0.82 of a priority against a limit of 0.8.
+- The pilot's stories, `ChangingChannels`, `loops` and the planner's C++ tests passed 9 to 11 new draws, and all of `change` passed 3. `manage`, `mesh` and `overload` run no simulated plant, and were not measured.
+- The wrong seeds are real faults, and none was traced. The worst: a valve that carries nothing 80 s after its parent's death (`Orphan`, seed 44), and readings lost to forged acknowledgements (`ShortFade`, seed 5).
+
+**Wrong guesses.** Most floors on the worst of 20 were expected to flip, and five were seen to. The stories were expected to have five flipping tests, and had 14. The first design minimised false alarms to 0.4% for the small plants too, and caught only 5% at a rate of 3%.
+
+## Checks
+
+Another model, which wrote none of this, read `seed_gates.py`, this entry and about half of the changes to `tests/cases`, but not the C++ side or the stories. It had a floor restored that had been lowered without need, and the mean of all results put back in `priority0-overload`.
+
+All stories and tests of joining were then played on 779c9f2a with new seeds. 10001, 20001, 30001 and 40001 passed. 50001 failed `NewRepeaters…` on its share, which had no gate yet and then got one.
