@@ -1,5 +1,5 @@
 #include <algorithm>
-#include <cmath>
+#include <boost/math/special_functions/beta.hpp>
 
 #include "punctual/report/flow_case.hpp"
 #include "punctual/scenario/timetable.hpp"
@@ -13,20 +13,11 @@ constexpr std::size_t free_marks = 3;
 
 }  // namespace
 
-// Terms past the 500th add nothing that counts.
+// The tail is a regularised incomplete beta function. Up to the mean its size does not matter, so it is called 1.
 double binomial_tail(std::uint64_t total, std::uint64_t misses, double chance) {
     const auto n = static_cast<double>(total);
-    if (static_cast<double>(misses) <= n * chance) return 1;
-    if (chance <= 0) return 0;
-    int sign = 0;
-    const auto log_factorial = [&](double value) { return lgamma_r(value + 1, &sign); };
-    double sum = 0;
-    for (std::uint64_t count = misses; count <= std::min(total, misses + 500); ++count) {
-        const auto k = static_cast<double>(count);
-        sum += std::exp(log_factorial(n) - log_factorial(k) - log_factorial(n - k) + k * std::log(chance) +
-                        (n - k) * std::log1p(-chance));
-    }
-    return sum;
+    const auto k = static_cast<double>(misses);
+    return k <= n * chance ? 1 : boost::math::ibeta(k, n - k + 1, chance);
 }
 
 void check_probability(FlowCase& flow, Breaches& breaches) {
