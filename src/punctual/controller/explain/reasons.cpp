@@ -102,8 +102,9 @@ std::string reason(const FlowStatus& status, const FlowSpec& spec, const Surroun
                                device);
         case Cause::path_too_slow:
             return fmt::format(
-                "{} is too slow for {:g} ms even when idle: add a gateway nearer to {}, or raise the deadline", path,
-                deadline_ms, device);
+                "{} is too slow for {:g} ms even when idle: if that is new, look for interference or an obstruction; "
+                "otherwise add a gateway nearer to {}, or raise the deadline",
+                path, deadline_ms, device);
         case Cause::weak_link:
             return fmt::format(
                 "the links of {} lose too many frames: look for interference or an obstruction, or add a repeater",
