@@ -24,7 +24,8 @@ export function showValues(instrument, askedAt) {
     const times = (valve.actions || [])
       .map(({ time_ms, text }) => new Date(time_ms).toLocaleTimeString() + (text ? ` (${text})` : ""))
       .reverse();
-    if (valve.failed_safe) line.append(element("b", `Failed safe at ${times.shift()}, and no command since`, "not-good"));
+    if (valve.failed_safe)
+      line.append(element("b", `Failed safe at ${times.shift()}, and no command since`, "not-good"));
     if (times.length) line.append(element("span", `Failed safe earlier at ${times.join(", ")}.`, "note"));
   }
   if (!newest) return;
