@@ -27,6 +27,14 @@ TEST(Bound, ChernoffIsTheLesserForRetriesAtAHighQ) {
     EXPECT_EQ(delay_bound(path, {0.3F}, 0.999), chernoff_bound(path, {0.3F}, 0.999));
 }
 
+TEST(Bound, TheChanceOfExceedingItIsOneLessQ) {
+    Delay path = 4 * planned_hop(3ms, 3ms, 0.8, {0.3F}).delay({0.3F});
+    path.drop = 0.0005F;
+    for (const double q : {0.5, 0.9, 0.99, 0.999})
+        EXPECT_NEAR(chance_over(path, {0.3F}, delay_bound(path, {0.3F}, q).value()), 1 - q, (1 - q) / 100) << q;
+    EXPECT_EQ(chance_over(path, {0.3F}, 10ms), 1);
+}
+
 TEST(Bound, HoldsOnPathsOfAnyShape) {
     Random random(1);
     for (int path = 0; path < 50; ++path) {

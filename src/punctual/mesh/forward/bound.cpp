@@ -57,6 +57,14 @@ std::optional<Duration> delay_bound(const Delay& delay, Theta theta, double q) {
     return chebyshev && chernoff ? std::min(chebyshev, chernoff) : std::max(chebyshev, chernoff);
 }
 
+double chance_over(const Delay& delay, Theta theta, Duration limit) {
+    const double lead = to_ms(limit) - delay.mean;
+    if (lead <= 0) return 1;
+    const double cantelli = delay.variance / (delay.variance + lead * lead);
+    const double chernoff = std::exp(theta.per_ms * (delay.tail_mean - to_ms(limit)));
+    return std::min(delay.drop + std::min(cantelli, chernoff), 1.0);
+}
+
 double verdict_q(double q, Duration pace) { return pace <= timing::telling_pace ? std::min(q, 0.5) : q; }
 
 ClassBounds::ClassBounds(const Delay& delay, Theta theta) {

@@ -34,6 +34,8 @@ std::optional<Duration> chebyshev_bound(const Delay& delay, double q);
 std::optional<Duration> chernoff_bound(const Delay& delay, Theta theta, double q);
 /// The lesser of the two.
 std::optional<Duration> delay_bound(const Delay& delay, Theta theta, double q);
+/// The inverse of `delay_bound`: the most that the chance can be of a delay over `limit`, or of a drop.
+double chance_over(const Delay& delay, Theta theta, Duration limit);
 
 /// The probability at which a flow's bound must fit, for its verdict to be `fits`. A path is feasible too if the flow's
 /// own messages prove it, which a fast flow's do within a second or two. So that is held out only if half would be

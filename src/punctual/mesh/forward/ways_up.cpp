@@ -75,13 +75,19 @@ void WaysUp::set_links(std::span<LinkState> links) {
         std::array<Duration, sampled_phases> delays{};
         for (int phase = 0; phase < sampled_phases; ++phase)
             samples.add(delays.at(phase) = planned_delay(link, timing.cycle() * phase / sampled_phases, timing), theta);
-        ways_.push_back({&link, samples.delay(theta), std::ranges::max(delays) + timing.cycle() / sampled_phases});
+        ways_.push_back({&link, samples.delay(theta)});
+        std::ranges::sort(delays);
+        auto& longest = ways_.back().longest;
+        for (std::size_t share = 0; share < longest.size(); ++share) {
+            const std::size_t last = (share + 1) * sampled_phases / longest.size() - 1;
+            longest.at(share) = delays.at(last) + timing.cycle() / sampled_phases;
+        }
         if (ways_.size() > 1) continue;
         // A failed try costs a whole wait for the next relay's turn, unless another window comes before that.
         // Failures come in runs, so each further window helps less.
         const std::size_t chances = link.appointments.empty() ? std::max<std::size_t>(link.windows.size(), 1) : 1;
         const double in_time = 1 - (1 - planned_success(link.plan)) / std::sqrt(static_cast<double>(chances));
-        const DelaySamples prior = planned_hop({}, std::ranges::max(delays) - std::ranges::min(delays), in_time, theta);
+        const DelaySamples prior = planned_hop({}, delays.back() - delays.front(), in_time, theta);
         meter.set_prior(prior, theta);
         planned_hop_ = prior.delay(theta);
         capacity_ = 1;
@@ -177,7 +183,13 @@ Delay WaysUp::planned_excess(const LinkState& link) const { return planned_hop_ 
 std::optional<Duration> WaysUp::bound(const Way& way, const Delay& excess, double q) const {
     // The wait for a slot has no tail, so where little else varies, its longest is less than its variance would add.
     return std::min(delay_bound(way.planned + excess, theta, q),
-                    delay_bound(Delay::fixed(way.longest) + excess, theta, q));
+                    delay_bound(Delay::fixed(way.longest.back()) + excess, theta, q));
+}
+
+double WaysUp::chance_late(const Way& way, const Delay& excess, Duration deadline) const {
+    double sum = 0;
+    for (const Duration planned : way.longest) sum += chance_over(excess, theta, deadline - planned);
+    return sum / static_cast<double>(way.longest.size());
 }
 
 FlowRank WaysUp::level(Instant now, const LinkState& link) {

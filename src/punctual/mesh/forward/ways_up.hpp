@@ -17,8 +17,9 @@ class WaysUp {
 public:
     struct Way {
         LinkState* link = nullptr;
-        Delay planned;       ///< From a random instant until a gateway has the reading.
-        Duration longest{};  ///< The same from the worst instant.
+        Delay planned;  ///< From a random instant until a gateway has the reading.
+        /// The same at its longest, for each equal share of the cycle's instants, from the best share to the worst.
+        std::array<Duration, 11> longest{};
     };
 
     WaysUp(const SlotClock& clock, const HopGuard& guard);
@@ -58,6 +59,9 @@ public:
     [[nodiscard]] Delay planned_excess(const LinkState& link) const;
     /// The same from the link's far end on.
     [[nodiscard]] Delay planned_beyond(const LinkState& link) const;
+    /// An upper bound on the chance that a reading is late, as the mean of that for each share of the cycle. It is
+    /// often tighter than `bound`, which takes the wait for a slot to have a tail, or always to be at its longest.
+    [[nodiscard]] double chance_late(const Way& way, const Delay& excess, Duration deadline) const;
     /// On the whole delay of a reading that may come at any instant.
     [[nodiscard]] std::optional<Duration> bound(const Way& way, const Delay& excess, double q) const;
     /// The backlogs beyond the link, which drain while no news comes.
