@@ -253,6 +253,18 @@ TEST_F(Status, ASuccessorAnswersOnlyForWhatWasSentBeforeAMark) {
     EXPECT_THAT(successor.controller.status(pressure).budget_left, testing::AllOf(testing::Ge(92), testing::Le(96)));
 }
 
+TEST_F(Status, AnOutageInAnAlarmMayUseTheWholeBudgetButForOneReadingOutOfTurn) {
+    directory.flows[0].spec.q = 0.99;
+    Seat& strict = add({pressure});
+    run_clean(500, 50ms);
+    ASSERT_EQ(strict.state(pressure), FlowState::admitted);
+    const Instant last_sent = now - 50ms;
+    run_for(2s);
+    // The host may wake the controller late, and the sensor's timer may run fast.
+    const Instant mark = strict.marks(pressure).at(0).since + ControllerConfig{}.lateness;
+    EXPECT_EQ((mark - last_sent) / scaled(50ms, untold_gap), miss_budget(0.99) - 1);
+}
+
 TEST_F(Status, ASensorThatIsALittleOverItsRateIsChargedAtTheRateThatItKeeps) {
     directory.flows[0].spec.q = 0.99;
     Seat& strict = add({pressure});

@@ -425,14 +425,14 @@ Instant ReadingFlow::budget_lasts_until() const {
 
 Instant ReadingFlow::budget_lasts_until(Duration closest) const {
     // An alarm's first and a new life's may both come at once. The smallest budget has no room to allow for that.
-    const int second_at_once = may_burst(spec()) && budget() > 2 ? 1 : 0;
+    const int second_at_once = alarm_may_begin() && budget() > 2 ? 1 : 0;
     return may_exceed_at(budget_left() - second_at_once - queued_.count(), closest);
 }
 
 Instant ReadingFlow::may_exceed_at(int misses, Duration closest) const {
     const auto lasts_until = [&](Instant news, std::int64_t left) {
         // One may follow another at once: an alarm's first, or the first after a restart or a pause.
-        const Instant next = may_burst(spec()) ? news : std::clamp(last_arrived_ + closest, news, news + closest);
+        const Instant next = alarm_may_begin() ? news : std::clamp(last_arrived_ + closest, news, news + closest);
         const Instant end = next + closest * (left - 1);
         return end - drift_over(std::max(end - news, 0us));
     };

@@ -98,6 +98,8 @@ private:
     [[nodiscard]] Duration patience() const;
     [[nodiscard]] Duration fastest_pace() const { return pace().fastest(lease().heard()); }
     [[nodiscard]] bool may_speed_up() const { return pace().declared() > spec().min_period; }
+    /// While an alarm lasts, its readings keep their distance like those of a steady sensor.
+    [[nodiscard]] bool alarm_may_begin() const { return may_burst(spec()) && !pace().in_alarm(); }
     void told_of_gap(Instant at, Duration gap) { pace().told_of_gap(at, gap, lease().heard()); }
     /// When the budget could be overdrawn, if no more news came.
     [[nodiscard]] Instant budget_lasts_until() const;
