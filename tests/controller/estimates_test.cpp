@@ -183,6 +183,20 @@ TEST(OldCheckpoints, OfFormat5StillOpen) {
     EXPECT_EQ(budget_left(seat, pressure), 100 - 5);
 }
 
+// As 0.3.0 encodes them, with the same misses as in format 3. The sensor's has its transmitter and its present life.
+TEST(OldCheckpoints, OfFormat6StillOpen) {
+    Bench bench;
+    bench.checkpoints[pressure] = {
+        pressure, 500, {6,   7, 3, 3, 172, 2, 9, 5, 4, 2, 0, 244, 3,   0, 0, 0, 0,   0,   0,  0,
+                        200, 1, 3, 0, 0,   0, 0, 0, 1, 0, 0, 1,   144, 3, 0, 1, 128, 137, 122}};
+    bench.checkpoints[valve] = {valve, Serial{1} << 44, {6, 7, 3, 3, 172, 2, 9, 5, 4, 2, 0, 0, 0, 0, 0,
+                                                         0, 0, 0, 0, 200, 1, 3, 0, 0, 0, 0, 0, 0, 0, 0}};
+    const Seat& seat = bench.add({pressure, valve});
+    bench.run_for(2s);
+    EXPECT_EQ(budget_left(seat, pressure), 100 - 7);
+    EXPECT_EQ(budget_left(seat, valve), 20 - 7);
+}
+
 struct ValveEstimates : testing::Test, Bench {
     Seat& first = add({valve}, {.name = "A"});
     Seat& second = add({valve}, {.name = "B", .role = ControllerRole::standby});

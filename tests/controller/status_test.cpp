@@ -208,8 +208,8 @@ struct RefutedForecast : Status {
         EXPECT_EQ(seat.marks(pressure).size(), 1);
     }
 
-    void run_under(int count, Duration bound) {
-        const bool fits = bound < 120ms;
+    void run_under(int count, std::optional<Duration> bound) {
+        const bool fits = bound && bound < 120ms;
         repeat(count, 1s, [&](int) {
             prove(pressure, PathReport{.verdict = fits ? Verdict::fits : Verdict::path_too_slow, .bound = bound});
             const Serial serial = next_serial[pressure]++;
@@ -232,6 +232,12 @@ TEST_F(RefutedForecast, MarksAgainWhenItGetsMuchWorseUntilThatIsRefutedToo) {
     run_under(10, 200ms);
     EXPECT_EQ(seat.state(pressure), FlowState::degraded);
     run_under(60, 200ms);
+    EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+    EXPECT_EQ(seat.marks(pressure).size(), 2);
+}
+
+TEST_F(RefutedForecast, MarksOnceWhenThereIsNoBoundAnyMore) {
+    run_under(200, std::nullopt);
     EXPECT_EQ(seat.state(pressure), FlowState::admitted);
     EXPECT_EQ(seat.marks(pressure).size(), 2);
 }

@@ -1,5 +1,4 @@
 #include "data_plane/plans.hpp"
-#include "support/known_issue.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -118,14 +117,21 @@ TEST(Forwarding, AReadingLeavesItsParentForAWayWhoseBoundFits) {
     EXPECT_EQ(rig.drops(2, DropReason::no_bound_fits), 0);
 }
 
-TEST(Forwarding, KnownIssueASlowSensorWithACleanRecordFitsThoughItsBoundDoesNot) {
+TEST(Forwarding, ASlowSensorWhoseBoundDoesNotFitIsCarriedButNotVouchedFor) {
     Rig rig(4);
     rig.start(chain().plan);
     rig.schedule({.what = event::Loss{.drop = 0.3, .devices = {0}}});
     rig.repeat(23ms, 10s, [&] { rig.send(leaf, level, {.deadline = 1s}); });
-    const FlowSpec flow = sensor(assess(rig, leaf, sensor(1s)).bound.value() - 5ms);
-    const PathReport path = rig[leaf].assess(rig.now(leaf), flow, {.pace = 1s, .proven = true}).value();
-    expect_known_issue(path.verdict, {.right = testing::Ne(Verdict::fits), .at_worst = Verdict::fits});
+    Duration deadline = assess(rig, leaf, sensor(1s)).bound.value();
+    EXPECT_EQ(assess(rig, leaf, sensor(deadline)).strict_verdict, Verdict::fits);
+    while (assess(rig, leaf, sensor(deadline)).bound <= deadline) deadline -= 1ms;
+    const PathReport path = assess(rig, leaf, sensor(deadline));
+    EXPECT_NE(path.strict_verdict, Verdict::fits);
+    EXPECT_EQ(path.verdict, Verdict::fits);
+
+    // The least deadline that is vouched for is kept.
+    rig.repeat(23ms, 30s, [&] { rig.send(leaf, pressure, {.deadline = deadline + 1ms}); });
+    EXPECT_GE(rig.on_time(pressure), 0.95);
 }
 
 TEST(Forwarding, AReadingsBoundFollowsAHopThatItCannotSee) {
@@ -141,12 +147,8 @@ TEST(Forwarding, AReadingsBoundFollowsAHopThatItCannotSee) {
     rig.schedule({.what = event::Loss{.drop = 0.3, .devices = {0}}});
     rig.repeat(23ms, 6s, offer);
     const PathReport lossy = assess(rig, leaf, sensor(100ms));
-    EXPECT_EQ(lossy.verdict, Verdict::busy_relay);
-    const auto once_proven = [&](Duration deadline) {
-        return rig[leaf].assess(rig.now(leaf), sensor(deadline), {.pace = 1s, .proven = true}).value().verdict;
-    };
-    EXPECT_EQ(once_proven(lossy.bound.value() - 5ms), Verdict::fits);
-    EXPECT_NE(once_proven(60ms), Verdict::fits) << "a quarter could be late";
+    EXPECT_EQ(lossy.strict_verdict, Verdict::busy_relay);
+    EXPECT_NE(assess(rig, leaf, sensor(60ms)).verdict, Verdict::fits) << "a quarter could be late";
     FlowSpec fast = sensor(100ms);
     fast.period = 50ms;
     EXPECT_EQ(assess(rig, leaf, fast).verdict, Verdict::fits) << "its own messages will tell";

@@ -40,7 +40,7 @@ struct Rig::DeviceSide final : Side<Carrier> {
         });
     }
     std::optional<PathReport> assess(Instant /*now*/, const FlowSpec& /*flow*/, const Offered& /*offered*/) override {
-        return PathReport{.bound = hop_time, .hops = 1};
+        return rig.way_up;
     }
     void set_flow(Instant /*now*/, const FlowSpec& /*flow*/, bool /*open*/) override {}
     [[nodiscard]] bool warns_of_way_up(Instant /*now*/) const override { return false; }

@@ -54,7 +54,8 @@ public:
     /// Without a time, nothing is dated.
     Occasions at_device;
     Occasions at_gateway;
-    bool crowded = false;  ///< Air is short.
+    bool crowded = false;                        ///< Air is short.
+    PathReport way_up{.bound = 2ms, .hops = 1};  ///< What the device's router says of any flow.
 
 private:
     template <class Base>

@@ -46,7 +46,11 @@ TEST(Messages, QIsRoundedUpToAClass) {
 }
 
 TEST(ProofBodies, AReportComesBackWithBoundsNoSmaller) {
-    const PathReport sent{.verdict = Verdict::shed, .bound = 33'333us, .hops = 7, .via = Address{513}};
+    const PathReport sent{.verdict = Verdict::shed,
+                          .bound = 33'333us,
+                          .hops = 7,
+                          .via = Address{513},
+                          .strict_verdict = Verdict::weak_link};
     const ProofBody got =
         decode_proof(encode(ProofBody{9, ProofBody::Report{sent, Serial{1} << 63, {}, {300, 7}}})).value();
     EXPECT_EQ(got.beat, 9);
@@ -58,7 +62,7 @@ TEST(ProofBodies, AReportComesBackWithBoundsNoSmaller) {
     EXPECT_EQ(std::tie(path.verdict, path.hops, path.via), std::tie(sent.verdict, sent.hops, sent.via));
     EXPECT_GE(path.bound, sent.bound);
     EXPECT_LT(path.bound, 35ms);
-    EXPECT_FALSE(path.chebyshev_bound);
+    EXPECT_EQ(path.strict_verdict, sent.strict_verdict);
 }
 
 TEST(ProofBodies, OfAnyOtherLengthOrWithAnUnknownVerdictAreRefused) {

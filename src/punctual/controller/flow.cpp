@@ -274,7 +274,8 @@ Cause Flow::own_trouble(Lookout& lookout) {
         saves ? std::clamp(static_cast<int>(notice / spec_.min_period) - reserve(budget_), 0, budget_ / 4) : 0;
     if (budget_left() < (needs_reserve ? reserve(budget_) : 1) + saved) return Cause::budget_spent;
     if (may_overdraw(lookout)) return overdraws_by_its_rate() ? Cause::over_rate : Cause::budget_spent;
-    return admitted && misses_too_often(lookout) ? Cause::missing : Cause::none;
+    if (!admitted) return Cause::none;
+    return misses_too_often(lookout) ? Cause::missing : unproven_path();
 }
 
 bool Flow::refutes(Cause verdict) const {
@@ -295,8 +296,7 @@ bool Flow::misses_too_often(Lookout& lookout) {
         return true;
     if (silence_.must_mark(lookout, spec_.deadline - around_.config.lateness)) return true;
     // A slow flow would wait a whole period for a mark that is certain, and return as much later.
-    return spec_.direction == Direction::up && pace_.last() > timing::telling_pace &&
-           silence_.foresees_mark(pace_.expected(1), spec_);
+    return is_slow_sensor() && silence_.foresees_mark(pace_.expected(1), spec_);
 }
 
 Cause Flow::run_trial(Lookout& lookout, Cause trouble) {
@@ -313,6 +313,11 @@ Cause Flow::run_trial(Lookout& lookout, Cause trouble) {
     if (trouble == Cause::budget_spent && budget_left() >= reserve(budget_) && trial_.loses_most())
         return Cause::missing;
     if (trouble != Cause::none) return trouble;
+    if (const Cause unproven = unproven_path(); unproven != Cause::none) {
+        // A bound that hovers at D would else bring a flow back each time that it fits for a moment.
+        if (ledger_.has_relapsed()) trial_.stop(around_.now);
+        return unproven;
+    }
     if (!trial_.passed(lookout, ledger_, risk())) return trial_.failing() ? Cause::missing : Cause::on_trial;
     // Misses are counted only when news comes, so a lull in them may just be a lull in news.
     return lease_.fresh(around_.now) && up_to_date() ? Cause::none : Cause::on_trial;
@@ -371,6 +376,7 @@ void Flow::on_marked() {
     // A mark can follow its misses by this long, so they may be from before the plant changed.
     pardoned_ = around_.now <= pardoned_at_ + aside;
     marked_ = true;
+    if (!plant_wide) on_own_mark();
     escrow_.lapse();
     silence_.clear();
 }
@@ -565,9 +571,10 @@ void Flow::save() {
 }
 
 void Flow::save_again() {
-    // A flow that waits for an unknown past or assumed misses to age must not start that wait anew with each
-    // controller.
-    const bool waits = open_ && (past_.since_loss().loss > 0 || (budget_left() < reserve(budget_) && assumed() > 0));
+    // A flow that waits for an unknown past or assumed misses to age, or for its path to be proved, must not start that
+    // wait anew with each controller.
+    const bool waits = open_ && (past_.since_loss().loss > 0 || (budget_left() < reserve(budget_) && assumed() > 0) ||
+                                 unproven_path() != Cause::none);
     const bool has_record = stamp_ > 0 || may_promise() || spec_.direction == Direction::down || waits;
     if (around_.observer() || !has_record || std::exchange(to_be_saved_, true)) return;
     around_.unsaved.at(number(spec_.direction)).push_back(spec_.id);

@@ -94,6 +94,10 @@ protected:
     virtual void on_admitted() {}
     /// A cause that takes precedence over all others, except faults of the gateways.
     virtual Cause first_trouble() { return Cause::none; }
+    /// The mesh's objection to a path that the flow's own messages have yet to prove. It keeps its air meanwhile.
+    [[nodiscard]] virtual Cause unproven_path() const { return Cause::none; }
+    /// The flow has been marked, and not for a fault of the gateways or of another controller.
+    virtual void on_own_mark() {}
 
     /// How many promised messages may have missed, beyond those that are counted.
     [[nodiscard]] virtual int at_risk() const = 0;
@@ -168,6 +172,9 @@ protected:
     [[nodiscard]] const Pace& pace() const { return pace_; }
     [[nodiscard]] PathNews& path() { return path_; }
     [[nodiscard]] const PathNews& path() const { return path_; }
+    [[nodiscard]] bool is_slow_sensor() const {
+        return spec_.direction == Direction::up && pace_.last() > timing::telling_pace;
+    }
     [[nodiscard]] SilenceWatch& silence() { return silence_; }
 
 private:

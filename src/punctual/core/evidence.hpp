@@ -41,11 +41,14 @@ struct PathReport {
     Verdict verdict = Verdict::fits;
     /// The router's q-quantile bound on the delay through the mesh, if it has one.
     std::optional<Duration> bound;
-    /// The one-sided Chebyshev bound of the same path, for comparison.
+    /// For commands, the one-sided Chebyshev bound of the same path, for comparison.
     std::optional<Duration> chebyshev_bound;
     std::uint8_t hops = 0;
     /// The preferred first hop.
     Address via{};
+    /// For readings, the verdict by the bound at the flow's own q. A router carries them for as long as the laxer
+    /// `verdict` fits, and the controller decides whether their own record makes up for this one.
+    Verdict strict_verdict = Verdict::fits;
 };
 
 /// A sensor tells of a reading that follows the last by less than this share of `min_period`: more than timers jitter.

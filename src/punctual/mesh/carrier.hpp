@@ -21,8 +21,6 @@ struct Offered {
     bool heavy = false;    ///< It takes more than `most_for_a_trial` of a radio's time.
     bool thinned = false;  ///< Most of its messages are being dropped, so no air should be kept for its whole pace.
     std::optional<FlowRank> rank;  ///< Of its messages, if that is not an admitted flow's.
-    /// It has sent 1 / (1 - q) readings since it was last marked, so its own record speaks for its path.
-    bool proven = false;
 };
 
 /// What a carrier tells its device, from within `on_frame` and `on_transmit_done` only. These don't call back.

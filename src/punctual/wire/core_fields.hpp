@@ -222,8 +222,8 @@ struct Fields<Grant> {
 template <>
 struct Fields<PathReport> {
     static auto of(auto& self) {
-        auto& [verdict, bound, chebyshev_bound, hops, via] = self;
-        return std::tie(verdict, bound, chebyshev_bound, hops, via);
+        auto& [verdict, bound, chebyshev_bound, hops, via, strict_verdict] = self;
+        return std::tie(verdict, bound, chebyshev_bound, hops, via, strict_verdict);
     }
 };
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "punctual/controller/explain/reasons.hpp"
 #include "punctual/controller/history/plant_date.hpp"
 
 namespace punctual::control {
@@ -122,6 +123,7 @@ void ReadingFlow::on_proof(const Proof& proof) {
     if (proof.verdict) path().on_verdict(proof.sent_after, cause_of(*proof.verdict));
     if (proof.path) {
         path().on_report(proof.sent_after, *proof.path);
+        proof_.on_report(path().report().value_or(*proof.path), proof.next_serial);
         around().roster.set_via(spec().device, proof.path->via);
     }
     on_offered(proof.next_serial, proof.sent_after);
@@ -154,7 +156,10 @@ void ReadingFlow::on_checkpoint(const wire::Checkpoint& checkpoint) {
     note_exit(saved->own);
     for (const Account& account : saved->others) note_exit(account);
     const bool latest = succession_.on_checkpoint(*saved, checkpoint.next_serial);
-    if (latest && !admission().has_promised()) inherit_ledger(*saved);
+    if (latest && !admission().has_promised()) {
+        inherit_ledger(*saved);
+        if (saved->proof) proof_.inherit(*saved->proof);
+    }
     if (stamp() == 0) return;
     // Gateways keep one checkpoint, which has to hold every controller's last word.
     const Account copy = copy_in(*saved, around().config.instance);
@@ -208,6 +213,7 @@ void ReadingFlow::settle(Lookout& lookout) {
             if (change.to_save) save_again();
             if (queued_.count() > 0 && 2 * queued_.count() >= budget_left()) backlog_at_ = around().now;
             await_rows();
+            review_proof();
             follow_exit(lookout);
             if (const std::optional<Instant> due = renewal()) lookout.passed(*due - renewal_lead);
             // By then, its checkpoint allows for too little.
@@ -222,8 +228,23 @@ void ReadingFlow::settle(Lookout& lookout) {
     }
 }
 
+Cause ReadingFlow::unproven_path() const {
+    const std::optional<PathReport>& report = path().report();
+    return is_slow_sensor() && report && !proof_.holds() ? cause_of(report->strict_verdict) : Cause::none;
+}
+
+void ReadingFlow::review_proof() {
+    proof_.set_terms(spec(), admission().admitted());
+    const std::int64_t before = std::exchange(proof_lacked_, proof_.lacking());
+    if (before == proof_lacked_ || spec().period <= timing::telling_pace) return;
+    // A faster sensor soon makes up for the part of a proof that a successor lacks.
+    const bool slow_to_prove = spec().period > notice && unproven_path() != Cause::none;
+    if (before == 0 || proof_lacked_ == 0 || slow_to_prove) save();
+}
+
 FlowStatus ReadingFlow::status() const {
     FlowStatus status = Flow::status();
+    if (status.cause != Cause::none && status.cause == unproven_path()) explain_proof(status, proof_.needed());
     if (status.cause == Cause::budget_spent && budget_left() >= reserve(budget()) &&
         backlog_at_ + notice >= status.since) {
         status.blame.reset();
@@ -327,6 +348,7 @@ void ReadingFlow::hand_over(const Arrival& arrival) {
     first_unmet_ = {arrival.serial + 1, arrival.sent_after + pace().present(),
                     keeps_period ? arrival.sent_after + spec().period : never};
     count_on_time(arrival.sent_after, delay);
+    proof_.on_time();
     if (admission().admitted()) silence().add_on_time(likely, spec());
     const bool promised = sent.latest >= admission().admitted_from() && sent.earliest <= admission().admitted_until();
     queued_.on_handed_over(arrival.serial, promised);
@@ -339,6 +361,7 @@ void ReadingFlow::on_withheld(const Reading& reading) {
     around().drops.on_drop(spec().id, DropReason::late_at_handover);
     around().withholding.insert(spec().id);
     take_back(reading.sent_after, reading.promised);
+    proof_.missed(1, reading.serial);
     if (reading.promised) succession_.on_missed({.from = reading.serial, .count = 1}, next_.value_or(0));
     if (admission().admitted() && reading.promised) silence().take_back({reading.sent_after, reading.sent_by});
 }
@@ -391,6 +414,7 @@ void ReadingFlow::skip_to(Serial serial, const Witness& witness) {
     if (at_least > 0) {
         follow_pace(estimate(at_least), at_least, at_least == 1 ? std::optional(serial - 1) : std::nullopt);
         ++losses_running_;
+        proof_.missed(at_least, serial - 1);
     }
     // If the gap began in the promise, what was sent after the mark already ages the promised misses.
     const std::int64_t after_mark =
@@ -622,6 +646,7 @@ Unsaved ReadingFlow::unsaved_at(Duration spacing) const {
 std::optional<Serial> ReadingFlow::complete(SavedBudget& saving) {
     if (!saves_in_a_silence()) saving.own.if_stopped = saving.own.if_cut_off;
     saved_for_a_stop_ = saving.own.if_stopped;
+    saving.proof = proof_.saved();
     if (may_speed_up())
         saving.own.if_alarm = static_cast<std::uint16_t>(std::min(unsaved_at(spec().min_period).if_cut_off, budget()));
     if (next_ && saving.own.if_cut_off > 0) {

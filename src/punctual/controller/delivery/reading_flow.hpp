@@ -4,6 +4,7 @@
 #include "punctual/controller/delivery/queued_readings.hpp"
 #include "punctual/controller/flow.hpp"
 #include "punctual/controller/history.hpp"
+#include "punctual/controller/promise/path_proof.hpp"
 #include "punctual/controller/standby/succession.hpp"
 
 namespace punctual::control {
@@ -11,7 +12,9 @@ namespace punctual::control {
 /// Puts a sensor's readings in order, hands them over, and works out from the gaps which ones missed.
 class ReadingFlow final : public Flow {
 public:
-    ReadingFlow(Surroundings& around, const FlowSpec& spec) : Flow(around, spec), not_before_(around.now) {}
+    ReadingFlow(Surroundings& around, const FlowSpec& spec) : Flow(around, spec), not_before_(around.now) {
+        proof_.set_terms(spec, false);
+    }
 
     void on_arrival(Address gateway, const Arrival& arrival) override;
     void on_proof(const Proof& proof) override;
@@ -52,6 +55,10 @@ private:
     void watch_gap(const Arrival& arrival);
     void note_exit(const Account& account);
     void settle(Lookout& lookout) override;
+    [[nodiscard]] Cause unproven_path() const override;
+    void on_own_mark() override { proof_.on_mark(); }
+    /// Saves the proof when a successor would need it.
+    void review_proof();
     [[nodiscard]] int at_risk() const override;
     bool may_overdraw(Lookout& lookout) const override;
     [[nodiscard]] bool overdraws_by_its_rate() const override;
@@ -157,6 +164,8 @@ private:
     Instant backlog_at_ = long_ago;  ///< When the queued readings last took half of what is left of the budget.
     int saved_for_a_stop_ = 0;       ///< The `if_stopped` of its last checkpoint.
     PauseWatch pauses_;
+    PathProof proof_;
+    std::int64_t proof_lacked_ = 0;  ///< At the last review.
     Instant rows_due_ = long_ago;
     std::size_t queries_ = 0;  ///< Since it was last admitted.
     /// While the controller is about to exit as planned: the last of its promise, which was not settled as it ended.

@@ -231,6 +231,10 @@ void explain(FlowStatus& status, const FlowSpec& spec, const Surroundings& aroun
     }
 }
 
+void explain_proof(FlowStatus& status, std::int64_t readings) {
+    status.reason += fmt::format("; that is only a forecast, which {} readings in a row on time overrule", readings);
+}
+
 void explain_unknown_past(FlowStatus& status, const Surroundings& around, int to_come) {
     status.cause = Cause::budget_spent;
     status.blame.reset();

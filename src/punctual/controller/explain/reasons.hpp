@@ -13,4 +13,7 @@ void explain(FlowStatus& status, const FlowSpec& spec, const Surroundings& aroun
 /// many messages are still `to_come` before that no longer matters.
 void explain_unknown_past(FlowStatus& status, const Surroundings& around, int to_come);
 
+/// Adds to the reason of a sensor whose bound does not fit that so many readings on time would prove its path.
+void explain_proof(FlowStatus& status, std::int64_t readings);
+
 }  // namespace punctual::control

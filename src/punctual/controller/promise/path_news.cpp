@@ -13,6 +13,8 @@ constexpr Duration verdict_life = 2500ms;
 constexpr double most_credit = 2;
 // A bound that is higher by no more than this is the same forecast.
 constexpr double bound_wavers = 1.25;
+// A path that drops too much to have a bound counts as having one above all others.
+constexpr Duration no_bound = 1h;
 
 }  // namespace
 
@@ -64,13 +66,13 @@ void PathNews::on_sign_of_life(Instant at) {
 void PathNews::on_time(double q, bool admitted) {
     if (!is_forecast(cause_)) return;
     // Under a promise, one message that gets through must not vouch for a bound that has leapt.
-    if (report_ && report_->bound && (!admitted || !refuted()))
-        refuted_bound_ = std::max(credit_ > 0 ? refuted_bound_ : 0us, *report_->bound);
+    if (report_ && (!admitted || !refuted()))
+        refuted_bound_ = std::max(credit_ > 0 ? refuted_bound_ : 0us, report_->bound.value_or(no_bound));
     credit_ = std::min(credit_ + 1 - q, most_credit);
 }
 
 bool PathNews::has_leapt() const {
-    return report_ && refuted_bound_ > 0us && report_->bound > scaled(refuted_bound_, bound_wavers);
+    return report_ && refuted_bound_ > 0us && report_->bound.value_or(no_bound) > scaled(refuted_bound_, bound_wavers);
 }
 
 void PathNews::missed(std::int64_t count) { credit_ = std::max(0.0, credit_ - static_cast<double>(count)); }

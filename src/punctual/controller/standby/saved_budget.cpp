@@ -73,6 +73,16 @@ struct Format5 {
     }
 };
 
+/// It has no proof of a sensor's path.
+struct Format6 : SavedBudget {
+    Format6() { version = 6; }
+
+    static auto fields(auto& self) {
+        return std::tie(self.version, self.own, self.others, self.messages, self.misses, self.debt, self.trial,
+                        self.since_loss, self.stretches, self.hardware, self.missed, self.life);
+    }
+};
+
 bool is_sane(const auto& tally) { return tally.misses <= tally.messages && tally.messages < most_judged; }
 
 template <class Format>
@@ -130,7 +140,7 @@ Account upgraded(const Account5& old) {
 
 std::optional<SavedBudget> read_format_6(const wire::Checkpoint& checkpoint) {
     std::optional<Format5> old = read_format_5(checkpoint);
-    if (!old) return read_as<SavedBudget>(checkpoint);
+    if (!old) return read_as<Format6>(checkpoint);
     SavedBudget saved{.own = upgraded(old->own),
                       .messages = old->messages,
                       .misses = old->misses,
@@ -146,6 +156,8 @@ std::optional<SavedBudget> read_format_6(const wire::Checkpoint& checkpoint) {
 
 std::optional<SavedBudget> saved_in(const wire::Checkpoint& checkpoint) {
     std::optional<SavedBudget> saved = read_format_6(checkpoint);
+    if (saved) saved->version = SavedBudget::current_version;
+    if (!saved) saved = read_as<SavedBudget>(checkpoint);
     return saved && std::ranges::all_of(saved->stretches, is_sane<SavedStretch>) ? std::move(saved) : std::nullopt;
 }
 

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "punctual/controller/promise/missed_readings.hpp"
+#include "punctual/controller/promise/path_proof.hpp"
 #include "punctual/wire/control.hpp"
 
 namespace punctual::control {
@@ -64,7 +65,7 @@ struct SavedStretch {
 
 /// The state in a checkpoint: what has been spent of a flow's budget, for whoever promises next.
 struct SavedBudget {
-    static constexpr std::uint8_t current_version = 6;
+    static constexpr std::uint8_t current_version = 7;
 
     std::uint8_t version = current_version;
     Account own;
@@ -77,18 +78,19 @@ struct SavedBudget {
     Duration trial{};
     SinceLoss since_loss;
     std::vector<SavedStretch> stretches;
-    /// These three are a sensor's. Serials are those of this transmitter, and ages are as of `own.counted_to`.
+    /// These four are a sensor's. Serials are those of this transmitter, and ages are as of `own.counted_to`.
     std::optional<std::uint32_t> hardware;
     std::vector<SavedMisses> missed;
     std::optional<SensorLife> life;
+    std::optional<SavedProof> proof;
 
     static auto fields(auto& self) {
         return std::tie(self.version, self.own, self.others, self.messages, self.misses, self.debt, self.trial,
-                        self.since_loss, self.stretches, self.hardware, self.missed, self.life);
+                        self.since_loss, self.stretches, self.hardware, self.missed, self.life, self.proof);
     }
 };
 
-/// Reads formats 3 to 5 too. Nothing if it is malformed or of another format.
+/// Reads formats 3 to 6 too. Nothing if it is malformed or of another format.
 std::optional<SavedBudget> saved_in(const wire::Checkpoint& checkpoint);
 
 /// How many messages are sure to have been sent from one serial to another. Across a restart, serials don't say.

@@ -7,6 +7,8 @@ namespace punctual::mesh {
 /// Steadies a router's verdicts on one flow. A bound that is over D for a moment is a passing queue.
 class Forecast {
 public:
+    static constexpr Duration time_to_give_up = 900ms;
+
     /// Takes the router's word as it is now, and returns the verdict to tell.
     Verdict follow(Instant now, Verdict word) {
         if (word == Verdict::fits) {
@@ -22,7 +24,6 @@ public:
     }
 
 private:
-    static constexpr Duration time_to_give_up = 900ms;
     static constexpr Duration time_to_resume = 1s;
 
     Verdict verdict_ = Verdict::fits;

@@ -100,8 +100,11 @@ void Reporter::set_meaning(Instant now, Meaning meaning) {
 }
 
 void Reporter::set_watchdog(Instant now, Duration watchdog) {
-    if (std::exchange(watchdog_, watchdog).value_or(watchdog) == watchdog) return;
-    repeats_ = watchdog_repeats;
+    if (std::exchange(watchdog_, watchdog).value_or(watchdog) != watchdog) hurry_and_repeat(now, watchdog_repeats);
+}
+
+void Reporter::hurry_and_repeat(Instant now, std::uint8_t repeats) {
+    repeats_ = std::max(repeats_, repeats);
     hurry(now);
 }
 

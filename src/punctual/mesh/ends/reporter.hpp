@@ -48,6 +48,8 @@ public:
     void set_watchdog(Instant now, Duration watchdog);
     /// Reports as soon as it may.
     void hurry(Instant now);
+    /// Reports as soon as it may, and then so many times more, a second apart.
+    void hurry_and_repeat(Instant now, std::uint8_t repeats);
     /// Reports with the flow's first message from then on.
     void report_from(Instant then) { report_at_ = std::min(report_at_, then); }
 

@@ -120,24 +120,31 @@ std::optional<PathReport> Source::assess(Instant now) {
                           .spare = is_spare(),
                           .heavy = takes_over(most_for_a_trial),
                           .thinned = is_given_up() && takes_over(most_booked_in_vain),
-                          .rank = rank_for_shedding(),
-                          .proven = record_.is_proven(flow_.q)};
+                          .rank = rank_for_shedding()};
     path_ = context_.carrier.assess(now, flow_, offered);
     if (!path_) return path_;
-    record_.on_path(now, *path_);
     // Without a radio no frame fails, so a way stays on the router's list.
     if (now < context_.last_heard + grant_life) grant_expires_ = context_.last_heard + grant_life;
     const Verdict before = std::exchange(verdict_, forecast_.follow(now, path_->verdict));
     if (now < over_rate_until_) verdict_ = Verdict::over_rate;
     path_->verdict = verdict_;
-    record_.on_verdict(now, *path_, flow_.deadline);
+    path_->strict_verdict = bound_reports_.follow(now, *path_);
+    review_bound(now);
     review_tenure(now);
     review_starvation(now, offered);
     if (verdict_ != before) reporter_.on_verdict(now, verdict_);
     return path_;
 }
 
+void Source::review_bound(Instant now) {
+    // The controller does not go by a fast flow's bound, and heartbeats tell it of a flow that has been given up.
+    if (gap_ <= timing::telling_pace || verdict_ != Verdict::fits) return;
+    if (bound_reports_.is_urgent(now)) reporter_.hurry_and_repeat(now, 1);
+    if (grant_.state != FlowState::admitted && now >= bound_reports_.repeat_due()) reporter_.report_from(now);
+}
+
 void Source::report(Instant now, const std::optional<PathReport>& path) {
+    if (path) bound_reports_.on_report(now, *path);
     reporter_.send(now, next_serial_, path, {diary_.tell(now), grant_});
 }
 
@@ -168,8 +175,6 @@ void Source::send(Instant now, const Payload& payload) {
     if (!over_rate) paid_until_ = std::max(paid_until_, now) + scaled(flow_.min_period, 1 / rate_tolerance);
     assess(now);
     steady_readings_ = path_ && verdict_ == Verdict::fits ? std::min(steady_readings_ + 1, readings_before_brief) : 0;
-    const bool unmarked = grant_.state == FlowState::admitted || (verdict_ == Verdict::fits && !is_spare());
-    path_&& unmarked ? record_.on_unmarked_reading() : record_.on_mark(now);
     if (verdict_ == Verdict::shed && !lets_one_through(now)) {
         context_.drops.on_drop(flow_.id, DropReason::shed);
         return;
@@ -193,7 +198,6 @@ void Source::send(Instant now, const Payload& payload) {
 }
 
 void Source::on_grant(Instant now, const Grant& grant) {
-    if (grant.state == FlowState::degraded && grant_.state != grant.state) record_.on_mark(now);
     grant_ = grant;
     grant_expires_ = now + grant_life;
     // The wait lets one report answer two grants.

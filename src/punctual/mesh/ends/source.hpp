@@ -1,7 +1,7 @@
 #pragma once
 
 #include "punctual/mesh/device.hpp"
-#include "punctual/mesh/ends/clean_record.hpp"
+#include "punctual/mesh/ends/bound_reports.hpp"
 #include "punctual/mesh/ends/forecast.hpp"
 #include "punctual/mesh/ends/own_keys.hpp"
 #include "punctual/mesh/ends/reporter.hpp"
@@ -56,6 +56,8 @@ private:
     /// Whether this reading is sent although the flow is shed.
     bool lets_one_through(Instant now);
     std::optional<PathReport> assess(Instant now);
+    /// Asks for the reports that tell the controller whether a slow flow's bound fits.
+    void review_bound(Instant now);
     void report(Instant now, const std::optional<PathReport>& path);
 
     FlowSpec flow_;
@@ -73,7 +75,6 @@ private:
     Instant over_rate_until_ = Instant::min();
     std::int64_t spared_ = 0;
     int steady_readings_ = 0;
-    CleanRecord record_;
     Instant earnest_since_ = never;
     Instant shed_as_spare_since_ = never;
     Instant trickle_at_ = Instant::min();
@@ -81,6 +82,7 @@ private:
     bool may_trickle_ = false;  ///< It is starved and still shed, but only flows that are given up are shed.
     bool established_ = false;
     Forecast forecast_;
+    BoundReports bound_reports_;
     Verdict verdict_ = Verdict::fits;
     std::optional<PathReport> path_;
     Instant assess_at_ = Instant::min();

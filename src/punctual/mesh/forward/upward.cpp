@@ -26,9 +26,9 @@ constexpr int spare_cycles = 3;
 constexpr int overdue_cycles = 6;
 /// A link that fails more than this is to blame for a bound that does not fit.
 constexpr double weak_success = 0.8;
-/// A slow flow that has proved its path is held out only if a quarter of its readings could be late, which is the loss
-/// that must be marked within 2 s. At its own q, each fade of a quiet hop would mark it.
-constexpr double proven_q = 0.75;
+/// A slow flow is given up only if a quarter of its readings could be late, which is the loss that must be marked
+/// within 2 s. Until then it keeps its air, so that its readings can prove a path whose bound is too cautious.
+constexpr double hopeful_q = 0.75;
 /// Fades alone seldom cost a planned link this much.
 constexpr double crowded_success = 0.9;
 constexpr double learning_rate = 1.0 / 32;
@@ -475,22 +475,24 @@ std::optional<PathReport> Upward::assess(Instant now, const FlowSpec& flow, cons
     const FlowRank rank = offered.rank.value_or(rank_of(flow, tenure_of(flow), false));
     const Duration wait = (WaysUp::queues(now, link) + own_queue(now)).for_rank(rank);
     const Delay excess = ways_.excess(now, link) + Delay::fixed(wait);
-    PathReport report{.bound = ways_.bound(*way, excess, flow.q),
-                      .chebyshev_bound = chebyshev_bound(way->planned + excess, flow.q),
-                      .hops = link.plan.hops,
-                      .via = link.plan.neighbour};
+    PathReport report{.bound = ways_.bound(*way, excess, flow.q), .hops = link.plan.hops, .via = link.plan.neighbour};
     const auto fits = [&](const std::optional<Duration>& bound) { return bound && *bound <= flow.deadline; };
-    const double q = offered.proven ? std::min(flow.q, proven_q) : flow.q;
+    if (!fits(report.bound) && ways_.chance_late(*way, excess, flow.deadline) <= 1 - flow.q)
+        report.bound = flow.deadline;
+    if (!fits(report.bound)) {
+        const bool idle_fits = fits(ways_.bound(*way, ways_.planned_excess(link), flow.q));
+        report.strict_verdict = !idle_fits                     ? Verdict::path_too_slow
+                                : ways_.success < weak_success ? Verdict::weak_link
+                                                               : Verdict::busy_relay;
+    }
     if (rank > level(now)) {
         own_flow_shed_at_ = now;
         report.verdict = Verdict::shed;
     } else if (link.is_broken() && link.failing_since() < now - cycles_before_search * clock_.timing.cycle()) {
         report.verdict = Verdict::weak_link;
-    } else if (!fits(report.bound) && !fits(ways_.bound(*way, excess, verdict_q(q, offered.pace)))) {
-        const bool idle_fits = fits(ways_.bound(*way, ways_.planned_excess(link), flow.q));
-        report.verdict = !idle_fits                     ? Verdict::path_too_slow
-                         : ways_.success < weak_success ? Verdict::weak_link
-                                                        : Verdict::busy_relay;
+    } else if (!fits(report.bound) &&
+               !fits(ways_.bound(*way, excess, verdict_q(std::min(flow.q, hopeful_q), offered.pace)))) {
+        report.verdict = report.strict_verdict;
     }
     return report;
 }

@@ -132,7 +132,7 @@ void put_report(Payload& payload, const ProofBody::Report& report) {
     if (report.watchdog) {
         put_uint(payload, watchdog_code(*report.watchdog), 2);
     } else {
-        payload.insert(payload.end(), {bound_byte(path.bound), bound_byte(path.chebyshev_bound)});
+        payload.insert(payload.end(), {bound_byte(path.bound), number(path.strict_verdict)});
     }
     put_uint(payload, number(path.via), 2);
     put_count(payload, report.next_serial);
@@ -160,7 +160,7 @@ bool take_report(ByteReader& reader, ProofBody::Report& report) {
     } else {
         report.state = static_cast<FlowState>(state);
         path.bound = take_bound(reader);
-        path.chebyshev_bound = take_bound(reader);
+        path.strict_verdict = static_cast<Verdict>(reader.take_uint(1));
     }
     path.via = static_cast<Address>(reader.take_uint(2));
     report.next_serial = take_count(reader);
@@ -170,7 +170,7 @@ bool take_report(ByteReader& reader, ProofBody::Report& report) {
         report.sending = decode_log(reader.take(reader.left()), report.next_serial);
         if (!report.sending) return false;
     }
-    return path.verdict <= Verdict::over_rate && report.state <= FlowState::closed &&
+    return std::max(path.verdict, path.strict_verdict) <= Verdict::over_rate && report.state <= FlowState::closed &&
            report.meaning != Meaning::unstated;
 }
 

@@ -1,0 +1,55 @@
+#include "punctual/controller/promise/path_proof.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace punctual::control {
+
+void PathProof::set_terms(const FlowSpec& spec, bool admitted) {
+    const std::int64_t needed = std::llround(1 / (1 - spec.q));
+    if (!admitted && (spec.deadline < deadline_ || needed > needed_)) clear();
+    deadline_ = spec.deadline;
+    needed_ = needed;
+    set_count(readings_);
+}
+
+void PathProof::on_report(const PathReport& report, Serial next_serial) {
+    const std::pair path(report.via, report.hops);
+    if (std::exchange(path_, path).value_or(path) == path) return;
+    probation_from_ = next_serial;
+    probation_left_ = needed_;
+}
+
+void PathProof::on_time() {
+    set_count(readings_ + 1);
+    probation_left_ = std::max<std::int64_t>(probation_left_ - 1, 0);
+}
+
+void PathProof::missed(std::int64_t readings, Serial last) {
+    if (probation_left_ > 0 && last >= probation_from_) return clear();
+    readings_ = readings > readings_ / needed_ ? 0 : readings_ - readings * needed_;
+}
+
+SavedProof PathProof::saved() const {
+    return {deadline_, static_cast<std::uint32_t>(std::max(readings_, holds_ ? needed_ : 0))};
+}
+
+void PathProof::inherit(const SavedProof& saved) {
+    if (holds_ || saved.deadline > deadline_ || saved.readings <= readings_) return;
+    set_count(saved.readings);
+    probation_from_ = 0;
+    probation_left_ = needed_;
+}
+
+void PathProof::clear() {
+    readings_ = probation_left_ = 0;
+    holds_ = false;
+}
+
+void PathProof::set_count(std::int64_t readings) {
+    // The count keeps enough in hand to pay for one miss, but a long calm must not pay for a path that is bad now.
+    readings_ = std::min(readings, 2 * needed_);
+    holds_ = holds_ || readings_ >= needed_;
+}
+
+}  // namespace punctual::control
