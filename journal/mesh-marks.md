@@ -28,6 +28,6 @@ With that, the source can lose its own rules for heavy trials, since ranks do th
 
 Under `interference`, 2.8% of all messages were on time and not promised. A quiet hop's last few samples decided a slow flow's verdict, and a flow that was out got worse service.
 
-A sensor that has sent 1 / (1 - q) readings without a mark is now held out only if a quarter could be late. The row went from 0.970 to 0.978 (40 s, one run each, with changes to the tree), and to 0.991 with retries within the cycle. Doing this in the controller, which knows what was on time, would be sounder. That belongs to the rewrite above.
+A sensor that has sent 1 / (1 - q) readings without a mark is now held out only if a quarter could be late. The row went from 0.970 to 0.978 (40 s, one run each, with changes to the tree), and to 0.991 with retries within the cycle. Doing this in the controller, which knows what was on time, would be sounder. [That has been done since](path-proofs.md).
 
 **Rests.** `slow-disks` had 0.96, since readings waited out idle cycles on a bound that counts at most 20 ms for disks. Counting 60 ms gave 0.94, and no rests at all 0.996. Kept: a reading rests only with three cycles in hand, which gave 0.986 later. Each is one run of 15 s.

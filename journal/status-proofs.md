@@ -106,7 +106,7 @@ These are checked in order, and the first that holds is the mark's cause. A mark
 | | `never_heard`, `device_silent` | nothing has arrived that the device sent of the flow in the last 2 s, or its hardware has just been replaced. Devices send heartbeats, so this holds for slow flows too | check the device that is blamed: the last silent one on the way to a gateway |
 | test | `no_route` | for 1 s, no answering gateway has a way down to the valve | check the gateway and relays near it |
 | | `weak_link` | the router says so, or the flow misses while a hop on its path warns | look for interference or an obstruction, or add a repeater |
-| | `path_too_slow`, `busy_relay` | the router's bound has been over 1.5 D, or 3 D for a flow that sends at least every 300 ms, for 0.55 s, or 1 s for a valve, and the flow's messages don't refute it | add a repeater or gateway, slow other flows, or raise D |
+| | `path_too_slow`, `busy_relay` | the router has given the flow up for 0.55 s, or 1 s for a valve, and the flow's messages don't refute that. Or a slow sensor's bound does not fit at its own q, and it has no proof | add a repeater or gateway, slow other flows, or raise D |
 | | `shed`, `over_rate` | the router says so: the flow gave way to others for want of room, or is faster than its `min_period_ms`. Also if its budget would not last at a shorter gap that it has just had | as above, or fix the sender |
 | budget | `budget_spent` | spent + open would pass the budget. For a flow that is not admitted: too little is left for an outage, or its past is unknown | wait for old misses to leave the window; improve the path |
 | test, ledger | `missing` | its misses fail the test, or overdraw the ledger. For a flow that is not admitted: they fail its trial | look for interference or overload |
@@ -118,7 +118,7 @@ While a flow stays marked, its cause is brought up to date 2 s after the mark, a
 ### The budget
 
 A sensor's fastest rate is 15/16 of `min_period_ms`, since timers jitter, or any shorter gap that its device has just reported. So a flow with 30
-misses left and `min_period_ms` = 50 is marked after 1.36 s without news, or 1.31 s if it can have alarms. An outage needs 2 s at that rate, but no more than three quarters of the budget, or six commands for a valve, and four while it is sent one every 250 ms or less often.
+misses left and `min_period_ms` = 50 is marked after 1.36 s without news, or 1.31 s if an alarm may yet begin. Then two readings may come out of turn, an alarm's first and a new life's. During an alarm only one is allowed for: a second needs the alarm to end and another to begin, or two restarts, within one gap. An outage needs 2 s at that rate, but no more than three quarters of the budget, or six commands for a valve, and four while it is sent one every 250 ms or less often.
 A sensor that has returned with the smaller of these is marked again if an alarm begins before it has the larger.
 
 A reading that has overtaken another waits for it until that one is 1 s old, or twice as old as any has lately taken to come, but never past D or 5 s.
@@ -173,7 +173,8 @@ A slow flow has too few messages for any such test, so three more things count a
   Misses within about 2 s of one mark any flow, once they are a twentieth of its messages in 2 s: two at 50 ms, one for a slow flow. That stands until the warnings end, or for 40 messages or 30 s (each further miss adds as much, up to 10 s), and a flow that sends every 125 ms or faster serves its trial meanwhile.
   A miss that no later news has followed within 2 s marks it too, since only that could show that there was no warning.
 - **The router's bound** is a forecast. A flow refutes it with a message every 300 ms while admitted, or with 1 / (1 - q) messages on time under it. Two misses close together end that, and for a slower flow so does a bound that leaps by over a quarter.
-  On the planned mesh, a sensor that has sent 1 / (1 - q) readings since its last mark gives its forecast at q = 0.75, even after its path has changed. Until that fails too, only its misses mark it.
+  A slow sensor gives that forecast at q = 0.75, and also reports its verdict at its own q. While that is bad, the flow is admitted only with a [proof](path-proofs.md): 1 / (1 - q) readings on time, less as many for each miss.
+  A mark ends the proof if the count is short, unless the gateways or another controller caused it. So does one miss among the first 1 / (1 - q) readings on a new path, or under a new controller. The proof only adds marks, so no argument above rests on it.
 - **The `silent` promise itself.** The flow is marked if that could be due in any history that fits the news, with all that is not known to be on time as a miss.
   So two misses running mark a slow flow. A slow sensor is marked as soon as its next reading could not avert that, and so returns sooner.
 

@@ -24,4 +24,6 @@ A quiet hop that the plan rated at 0.6 then fitted within 45 s, both ways. The s
 It was undone because five tests failed with it, and none was traced: two of restarts in turn at seed 14, the jammed band, swarm seed 54115, and one among seeds 31 to 40.
 The work is in the commit "Correct underrated hops, and bound commands' waits at relays", which the next one reverts.
 
-**Test.** `CleanRecord.ComesBackOnceOnALaterPathThatIsOnlyJustTooSlow`, and the seed in `SwarmTrials`.
+**Since then** the clean record is deleted. A sensor that is held out keeps its air, and [its readings prove the path](../path-proofs.md).
+
+**Test.** `PathProofs.MissesThatMarkTheSensorEndItsProof`.

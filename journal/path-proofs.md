@@ -1,0 +1,69 @@
+# A slow sensor's readings prove its path
+
+## The problem
+
+A slow sensor's bound often fails at its own q while nearly all of its readings are on time. The sensor used to excuse that itself. Once it had *sent* 1 / (1 - q) readings without a mark, its `CleanRecord` had it judged at q = 0.75.
+It could not know what was on time. The record went with it to any new path, and a lost one was given back. A sensor without a record was given up: its readings travelled as spare, so a proof was hardest to get for those that needed one.
+
+## The design
+
+| who | does |
+|---|---|
+| the router (`Upward::assess`) | gives two verdicts. The `strict_verdict` is at the flow's own q. The other is at 0.75, and only that one gives the flow up |
+| the sensor (`BoundReports`) | steadies the strict verdict for 0.9 s, and reports when it turns bad, or is bad on a new path. While the flow is not admitted it repeats that every 2.5 s, and tells twice of its end |
+| the controller (`PathProof`) | admits the flow under a bad strict verdict only with a proof: 1 / (1 - q) readings on time, less as many for each miss. It saves the count in the checkpoint |
+
+A study's first version had the controller compare the reported bound with D. That can't work as it is: the bound's byte rounds up by 3% and ends at 1 s. So the report carries the verdict, in the byte of a Chebyshev bound that nothing read.
+That study also named four defects, and each has a test:
+
+| defect | mended by |
+|---|---|
+| "No bound" counted as a leap again and again | `PathNews` keeps it as the highest bound. In 0.3.0 it was never a leap |
+| One passing bad report marked a flow | the sensor steadies the verdict in every report |
+| A successor asked for the proof again | checkpoints of version 7. A sensor slower than 2 s is saved after each reading while it waits |
+| A very slow sensor waited on an outdated report | the repeats, which go with heartbeats |
+
+## Does a proof end with its path?
+
+It should, by the letter of the third promise. All three rules were built, and run on `failover.herd`: the pilot's five seeds, and the dead gateway's flows that have another feasible path. That test asks for 95%.
+
+| a proof | admitted 5 s after the gateway's death |
+|---|---|
+| 0.3.0, with the clean record | 65 of 65 |
+| ends with its path | 56 of 70 |
+| the same, with the tighter bound below | 56 of 70 |
+| follows the sensor | 68 of 70 |
+| **follows it on probation: one miss in the next 1 / (1 - q) readings ends it** | 67 of 70 |
+
+There are 70 since one more sensor meets its q when it is not given up. The three that are out at the end had real misses on their new paths.
+
+The guess that a tighter bound would pay for the strict rule was wrong. Three sensors move to paths of 6 to 11 hops. Chebyshev's bound on their *measured* delays is 150 to 200 ms, where D is 120, and yet they meet their q. Only their own readings can show that, and 20 of them take 20 s.
+With the strict rule, a sensor that sends once a minute would also start again at each change of plan.
+
+So the proof follows on probation, and [the known issue stays, narrowed](bugs/clean-record-excuses-a-bound.md). The strict rule differed only in `PathProof::on_report`, which cleared the count. It was not committed. A burst of probes with the flow's deadline could close the gap, but would come just when a failover has left least air. That was not built.
+
+## What each change gains
+
+Promised share on the pilot, on seeds 1, 2 and 3. In the first column a tenth of all frames is lost, and its 22 sensors at 1 s have D = 45 ms, which is near their bounds.
+
+| | bounds near D | `crash-in-alarm` |
+|---|---|---|
+| 0.3.0 | 0.9850, 0.9975, 0.9889 | 0.9972, 0.9943, 0.9942 |
+| with [whole runs of misses](bugs/run-of-misses-is-marked-late.md) and two other fixes | the same | 0.9921, 0.9943, 0.9942 |
+| and the proof | 0.9966, 0.9981, 0.9980 | 0.9946, 0.9943, 0.9930 |
+| and the tighter bound | 0.9973, 0.9993, 0.9979 | |
+| and the exact count in an alarm | | 0.9945, 0.9943, 0.9930 |
+
+- **The tighter bound** (`WaysUp::chance_late`) averages the chance of being late over eleven shares of the cycle. Its gain here is within the noise.
+- **The exact count** takes a sensor in an alarm for a steady one, since its alarm's first reading is past. Its budget then lasts two readings longer. No budget ran short in these runs. The study measured +0.7 ± 0.2 points on three loaded sites.
+  Its version spared both readings even after news that was no reading, which could overdraw the window by one.
+- The machine was too busy to run the scoreboard, the swarm or `time_to_mark.py` for each change. The study measured +2.8 points for the proof on Marrowind with two radios, and none on small sites.
+
+A tester, a model, ran 12 pairs of simulations and a live plant with faults. No promise broke, and the share moved by -0.3 to +2.7 points. The marks were as many, but 28 flows chattered where 13 had.
+The cause was that the trial ran on while the bound did not fit, so a flow came back whenever it fitted for a moment. After a relapse, the trial now waits for the bound or the proof. That was checked on the bench only.
+
+## What it costs
+
+A sound sensor whose bound never fits waits for 1 / (1 - q) readings, as before: 20 minutes at one a minute and q = 0.95, and 100 at q = 0.99. Changes of path or controller no longer start that again, and an outage of the gateways ends no proof.
+
+Shorter trials after a relapse were left out. They gained 1.4 points in the study, and doubled the flows that chatter.
