@@ -124,3 +124,9 @@ In the simulator, with the planned mesh.
 - `apply` finds that the others lack the room for a leaver's flows only by trying, which marks those flows meanwhile.
 - The watch before a leaver goes has run only on a plant of four devices.
 - A changing gateway has no cell even when another dies, so a device that reaches only those two waits for `apply`.
+
+## Details that the manual leaves out
+
+- During a change, any two sound gateways still deliver. A new gateway counts as one of them only once it is a full member, and one that leaves only until it takes no more rows.
+- If the row of a gateway that died during a change is deleted too, that gateway is removed first.
+- A client notes the addresses of added gateways in its folder, in `added-gateways.toml`.

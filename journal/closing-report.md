@@ -33,3 +33,7 @@ four. A keyed permutation of the sending time needs neither.
 Each start of a live process writes a file of its own, one `write` for each row. Appending to a file across starts was
 rejected because a kill can cut a write short at a page boundary, which would spoil the rows after it. A flow's rows of
 one kind all come from one host, so joining the files needs no sort.
+
+## Details that the manual leaves out
+
+A live run's report calls the machine too slow, as does `machine_too_slow` in `summary.json`, if the air lags by 1 ms or a host by 4 ms at the 99th percentile.

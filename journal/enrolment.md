@@ -28,3 +28,7 @@ The first version went only by what offers had told. A blank disk then counted n
 
 A gateway that is added, renamed or put back with the plant stopped does not deliver beside just one other while a third is listed. That ends within a second of its running together with two enrolled ones, once.
 After every machine was replaced, all must have saved the table once. Offers grow by about 8 bytes a gateway.
+
+## Details that the manual leaves out
+
+`--never-ran` holds until the next `provision` or `apply`, and is refused once a gateway has been added, renamed or removed.

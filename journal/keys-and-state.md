@@ -26,3 +26,12 @@ These were argued, not measured.
 ## A wrong guess
 Client names went through the check for a plant's names, on the belief that it made them safe in a path. A test showed that
 `../escape` passed: only device names had that rule. It is now shared.
+
+## Details that the manual leaves out
+
+- A second `run` on a state folder that is in use is refused.
+- `numbering.json` has each name's number, and `revoked.txt` the revoked clients. `devices/*.note` says whether a sensor is bursting, and may be deleted.
+- For gateways that are off or were restored with the state folder, `run` and `provision` have a record of renewals under `~/.local/state/punctual/`. They refuse a backup whose authority is retired.
+- `run` and `provision` read the gateways by wire, or from disks in the state folder.
+- A copy without a `drill` file shares its numbers with the original. It refuses to renew keys or the authority if this account has used the original, until that is renamed or deleted.
+- A drill makes no link with a gateway that is not one too, so `provision` puts the file in its gateways' and clients' folders.

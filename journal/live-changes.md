@@ -95,3 +95,11 @@ process and 12 of its deputy while both ran. The audit passed.
   stuck for 20 s in 150. Each `send` is a new controller with a new block of serials, and its receipt reached another gateway
   before word of the block did. The next `send` then started below the valve's serial as often as not. A controller that sends
   four commands a second loses only its first ones, so no scenario showed it.
+
+## Details that the manual leaves out
+
+- While any gateway runs, `provision` leaves three kinds of edit for `apply`, and names them: a flow that asks for more, other channels, and adding a gateway or removing one that answers.
+  Even with the plant stopped, it and `run` keep a change of gateways at its stage.
+- `apply` keeps a row that a controller edits meanwhile. A gateway that was off learns of a change when it returns. `apply --json` lists the settings that wait for a restart as `needs_restart`.
+- A flow also gets its old row back if a sensor's controller keeps the old <D, q>, or `apply` is killed. If `apply`'s machine dies, the next `apply` goes on with the trial, and a start of the plant ends it.
+- A valve that would be commanded too seldom for its watchdog gets the longer watchdog first, and the rest of the edit once it reports that.

@@ -20,3 +20,10 @@ On the pilot, the first version spent three of six notices on one lost gateway, 
 for the end, unless they cost a loop.
 
 The price: late in a long upset, news may wait for 160 s. The page always shows the present.
+
+## Details that the manual leaves out
+
+In `watch --json`, `event` says what each line is. A reading there and in `history --json` has `time`, `flow`, `serial`, `payload` (hex), `value` and `quality`, and where they apply `units`, `values` and `fault`.
+In `history`'s CSV, text that a spreadsheet would take for a formula gets a leading `'`.
+
+A notice is `new`, or at the end of an incident `still` or `clear`. Its JSON has `time`, `kind`, `cause`, `blamed`, `flows`, `loops` and `reason`. `passed` has the marks that came and went without a notice.

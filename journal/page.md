@@ -29,3 +29,10 @@ must be one alarm.
 ## Left out
 
 A live page has no delays for commands, which only their own controller sees.
+
+## Details that the manual leaves out
+
+- The server answers only GET and HEAD, and the page loads nothing from elsewhere. The page says so if `view` stops answering.
+- The map also shows planned routes, and takes the arrow keys, Enter, `+`, `-` and `0`. There are at most ten alarms, and one dead relay is one alarm.
+- The page's address keeps the chosen flow and moment, so it can be shared.
+- A long record is shown in steps that each hold the worst of their seconds, and **Zoom in** shows 5 minutes in full.

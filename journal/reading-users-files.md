@@ -39,3 +39,34 @@ Numbering by row breaks a live plant as soon as someone sorts a sheet. A 16-bit 
 The obvious hardware count for a device is the larger of the file's and the saved one, plus one if the device had
 been removed. That hides a replacement: a device that came back has count 1 while its file says 0, so raising the file's
 to 1 leaves the old key valid. The count is now the sum of the file's highest value and the number of returns.
+
+## Details that the manual leaves out
+
+| key of `[radio]` | range |
+|---|---|
+| `bitrate_kbps` | 10 to 4,000 |
+| `channels` | a list of channels from 11 to 26 |
+| `gateway_radios` | 1 to 16 |
+| `tx_power_dbm` | -40 to 30 |
+| `noise_dbm` | -130 to -40 |
+| `queue_messages` | 1 to 4,096 |
+| `neighbours` | 1 to 255 |
+| `clock_ppm` | 0 to 1,000 |
+| `host_delay_us` | 0 to 100,000 |
+| `ifs_us` | 0 to 100,000 |
+| `path_loss_exponent` | 1 to 8 |
+| `shadowing_db` | 0 to 30 |
+| `channel_spread_db` | 0 to 30 |
+| `fading_db` | 0 to 30 |
+| `fading_s` | 0.001 to 86,400 |
+| `receiver_spread_db` | 0 to 30 |
+| `lock_db` | -20 to 30 |
+| `capture_db` | -20 to 30 |
+| `site_seed` | from 0 |
+| `links`, `noise_trace` | a file, relative to the plant |
+
+- A heading such as `Fail safe` or `Upper limit` counts as a misspelling only if a valve has a number under it.
+- A flow with q above 0.999 is a mistake to `check`. The other commands carry it, and it is never admitted.
+- `check --json` gives its remarks on valves and columns as `cautions`, each with a `kind`, `names` and `text`.
+- A value's name in another letter case needs no new file for the device.
+- A `loss` event may leave out one of `drop` and `corrupt`.

@@ -47,3 +47,13 @@ Now a node's figures are also stale if they are older than its last lost link, u
 
 With 17 dB on each of 20 of the pilot's sensors in turn, from 50 s of 100, the parent link was called good in 16 runs before and in 3 after. Those three lost no link and kept their promises,
 so the gateways have no sign of the change. Of the other devices' 1,360 parent links, 7 became stale. Only a report of real traffic's signal would show the rest.
+
+## Details that the manual leaves out
+
+With no controller running, `links` takes 10 s if a sensor is silent. `joins` is how often a device has started or found a new network. For `stale`, only a flow's way up counts as a use of a link.
+The metrics whose names begin with `punctual_device_` describe the same links, and a dead device keeps its last figures there.
+
+| `--json` object | keys |
+|---|---|
+| device | `device`, `notes`, `trouble`, `plan`, `way`, `only_way`, `only_gateway`, `joins`, `join_age_s`, `report_age_s`, `neighbours`, `usable`, `parent`. If it is named, or with `--channels`, also `noise`, `noise_age_s` and `links` |
+| link | `neighbour`, `use`, `state`, `weakness`, `verdict`, `lost_for_s`, `age_s`, `signal_dbm`, `beacons`, `loss`, and in `links` its `channels` |

@@ -5,7 +5,7 @@
 #include "punctual/links/diagnosis.hpp"
 #include "punctual/record/names.hpp"
 
-// For `punctual links --json` and the page. docs/operations.md has the keys.
+// For `punctual links --json` and the page. journal/showing-links.md has the keys.
 namespace punctual::links {
 
 enum class Detail : bool { parent_link, all_links };
