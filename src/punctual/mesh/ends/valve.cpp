@@ -265,6 +265,7 @@ void Valve::send_receipts(Instant now, bool urgent) {
         if (sent_receipts_.size() == most_to_repeat) sent_receipts_.erase(sent_receipts_.begin());
         sent_receipts_.push_back(receipt);
     }
+    sent_receipts_.shrink_to_fit();
     receipts_ = Receipts();
     if (reporter_.wants_company(now)) report(now);
 }

@@ -28,6 +28,8 @@ bool ParcelQueue::push(Instant now, const Parcel& parcel, std::span<const LinkSt
                std::ranges::any_of(link.plan.appointments, in_appointment);
     };
     if (items_.size() >= capacity_ || std::ranges::none_of(links, has_room)) return false;
+    // Parcels are large and come in bursts, so the queue keeps room only for those that it has.
+    items_.reserve(items_.size() + 1);
     items_.push_back(held);
     return true;
 }
@@ -45,6 +47,7 @@ void ParcelQueue::finish(std::size_t radio, bool delivered) {
     for (Held& held : items_) {
         if (held.radio == radio) held.radio = Queued::waiting;
     }
+    items_.shrink_to_fit();
 }
 
 std::optional<Parcel> ParcelQueue::take_failed(Instant now) {

@@ -17,7 +17,8 @@ static_assert(opening_bits + openings_bits <= Opening::as_hops * address_bits &&
               cycle_ticks >> Opening::start_bits == 0);
 
 bool fits(const Parcel& parcel) {
-    return bytes_for(encoded_bits(parcel)) <= most_parcel_bytes && parcel.hops <= most_route_hops;
+    return bytes_for(encoded_bits(parcel)) <= most_parcel_bytes && parcel.hops <= most_route_hops &&
+           parcel.route.size() <= most_route_hops;
 }
 
 }  // namespace

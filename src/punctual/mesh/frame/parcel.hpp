@@ -1,6 +1,7 @@
 #pragma once
 
 #include <tuple>
+#include <vector>
 
 #include "punctual/core/few.hpp"
 #include "punctual/core/flow.hpp"
@@ -41,8 +42,9 @@ inline constexpr std::size_t most_openings = 3;
 struct Parcel {
     Direction direction = Direction::up;
     Address device{};  ///< Its sender going up, and its receiver going down. `broadcast` puts a notice in beacons.
-    /// Going down, the relays that it has still to reach, with the next one last.
-    Few<Address, most_route_hops> route;
+    /// Going down, the relays that it has still to reach, with the next one last. A relay may hold dozens of
+    /// parcels, and few have a long route, so none keeps room for the `most_route_hops`.
+    std::vector<Address> route;
     std::uint8_t hops = 0;  ///< Going up, how many it has made. One that exceeds `most_route_hops` is dropped.
     Bytes<most_parcel_bytes> sealed;       ///< Under the device's own key.
     bool is_for_planless = false;          ///< Going down. Its device opens no windows, so the last hop contends.

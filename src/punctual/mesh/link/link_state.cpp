@@ -40,6 +40,7 @@ LinkState::LinkState(const Link& link, std::span<const Appointment> own, const T
     if (before != nullptr) *this = *before;
     plan = link;
     windows.clear();
+    windows.reserve(link.windows.size());
     appointments.clear();
     const std::size_t ack_bytes = goes_down() || link.gateway ? 0 : long_ack_bytes;
     for (const FarWindow& window : link.windows) {

@@ -65,6 +65,8 @@ public:
         const std::size_t length = in_.take(length_bits);
         fits_ = fits_ && length <= items.max_size();
         for (std::size_t i = 0; i < length && fits_ && in_.ok(); ++i) each(items.emplace_back());
+        // A device keeps its plan's lists for as long as it follows the plan.
+        items.shrink_to_fit();
     }
     template <class Value>
     void maybe(std::optional<Value>& value, const auto& present) {
