@@ -206,6 +206,16 @@ class DrawnTest(Doctoring):
             self.show(SENSOR, 12, 10, quality, age_s)
             self.assertEqual("modbus_age" in judge(self.plant, self.record).broken, caught)
 
+    def test_registers_that_withhold_a_value_without_cause(self) -> None:
+        sent_s = self.sent_after(SENSOR, 10)[1] / 1e6
+        for wait_s, quality, caught in (9, 3, False), (0.1, 3, True), (9, 2, True), (9, 4, True), (9, 5, True):
+            self.show(SENSOR, sent_s + 0.05, 10, quality=1, age_s=0.06)
+            (shown,) = self.lines("bridges/scanner.tsv")
+            asked = str(micros(sent_s + wait_s))
+            blank = ["scan", asked, "", shown[3], asked, f"7fc00000{quality:04x}{900:04x}"]
+            self.rewrite("bridges/scanner.tsv", [shown, blank])
+            self.assertEqual("modbus_wrong" in judge(self.plant, self.record).broken, caught, (wait_s, quality))
+
     def test_registers_that_call_a_dead_sensor_good(self) -> None:
         self.show(KILLED, 58.5, 55, quality=1, age_s=4)
         self.assert_caught("bridge_unnoticed")

@@ -1,13 +1,15 @@
 """What docs/integration.md promises to a Modbus client and an MQTT subscriber."""
 import math
+from bisect import bisect_left
 from collections import Counter
 from itertools import pairwise
 
 import audit
 
-from check.bridged import DEGRADED, FAIL_SAFE, FAULT, GOOD, STALE
+from check.bridged import DEGRADED, FAIL_SAFE, FAULT, GOOD, STALE, Look
+from check.changes import LOOSER
 from check.plan import BROKER, MODBUS, MQTT
-from check.record import Record, Span, micros
+from check.record import Record, Span, micros, overlaps
 from check.verdict import Verdict
 
 STATUS_LIFE = 4 * audit.SECOND
@@ -16,6 +18,8 @@ BACKLOG = audit.SECOND // 2
 LAST = 5 * audit.SECOND
 # The bridge's times are whole milliseconds, on the same clock.
 ROUNDING = 1000
+# A server gives the most that a reading's age can be, which may be this much over the truth.
+AGE_DOUBT = audit.TELLING
 
 
 class BridgedFlow:
@@ -31,6 +35,12 @@ class BridgedFlow:
 
     def expect(self, rule: str, holds: bool, what: str, time: int) -> None:
         self.verdict.expect(rule, holds, "" if holds else f"{self.name}: {what} at {time} us")
+
+    def shortest_deadline(self) -> int:
+        """The record gives a flow's longest, and `apply` may have loosened it."""
+        was_loosened = any(fault.change == "loosen" and self.name in self.record.flows_of(fault)
+                           for fault in self.record.plan.faults)
+        return self.record.duration(self.name, "deadline_ms") // (LOOSER if was_loosened else 1)
 
     def check_marked(self, spans: list[Span], claims: list[Span], what: str) -> None:
         """Each claim that the flow is admitted was made at some time in its span."""
@@ -50,15 +60,31 @@ class BridgedFlow:
                 fresh = look.quality in (GOOD, DEGRADED) and not self.record.is_valve(self.name)
                 self.expect("modbus_age", age <= min(look.age, self.life if fresh else look.age),
                             f"{age} us old, with quality {look.quality} and age {look.age},", look.asked)
-        recent = self.life + 2 * self.record.duration(self.name, "period_ms")
-        first_watchdog = min((time for time, _ in self.record.devices.of("watchdog", self.name)), default=math.inf)
-        for look in self.record.bridged.blanks.get(self.name, []):
-            self.expect("modbus_wrong", look.quality == FAULT or (look.quality == STALE and look.age > recent)
-                        or (look.quality == FAIL_SAFE and first_watchdog < look.answered),
-                        f"no value, with quality {look.quality} and age {look.age},", look.asked)
         starts = [(end, end + audit.SHORTEST_MARK) for _, end in self.record.outages(MODBUS, "power_off")]
         self.check_marked(self.marked + starts, [look[:2] for look in self.looks if look.quality == GOOD],
                           "Modbus says good")
+
+    def check_blanks(self) -> None:
+        """The server may withhold a value only for a reason that the record bears out."""
+        row = self.record.flows[self.name]
+        recent = 3 * self.record.duration(self.name, "period_ms") + self.shortest_deadline()
+        first_watchdog = min((time for time, _ in self.record.devices.of("watchdog", self.name)), default=math.inf)
+        for look in self.record.bridged.blanks.get(self.name, []):
+            # Every value that is sent is a normal float, so only a range can make it a fault.
+            reasons = {FAULT: bool(row.get("min") or row.get("max")),
+                       STALE: look.age > recent and not self.showed_since(look, look.answered - recent + AGE_DOUBT),
+                       FAIL_SAFE: first_watchdog < look.answered}
+            self.expect("modbus_wrong", reasons.get(look.quality, False),
+                        f"no value, with quality {look.quality} and age {look.age},", look.asked)
+
+    def showed_since(self, blank: Look, since: int) -> bool:
+        """Whether the server that gave the blank had just shown a reading that was sampled after that time."""
+        before = bisect_left(self.looks, blank.asked, key=lambda look: look.answered)
+        if before == 0 or self.record.is_valve(self.name):
+            return False
+        last = self.looks[before - 1]
+        return (self.offered.get(self.record.in_full(self.name, last.value), since) > since
+                and not overlaps(self.record.outages(MODBUS, "power_off"), last.asked, blank.answered))
 
     def check_writes(self) -> None:
         """`backdated` and `unfenced` see to their deadline and order."""
@@ -108,6 +134,7 @@ def check_bridges(record: Record, verdict: Verdict) -> None:
     for name in record.flows:
         flow = BridgedFlow(record, name, verdict)
         flow.check_registers()
+        flow.check_blanks()
         if name == record.plan.written_flow:
             flow.check_writes()
             verdict.expect("untried", bool(flow.looks), "no write through Modbus was confirmed")
