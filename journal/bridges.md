@@ -72,3 +72,12 @@ as `good`. A message's expiry does not help, as the broker counts it from when i
   queue them for absent subscribers: both are backlogs.
 - **A probe** (kept): an UNSUBSCRIBE every 50 ms, and no readings while one is 250 ms overdue. 100 ms would halve the backlog, but
   would drop readings at every lost TCP segment, which takes 200 ms to be sent again.
+
+## Details that the manual leaves out
+
+- Modbus works out quality and age as it answers a request. A valve's registers also turn `stale` when no command has been confirmed for `watchdog_ms`.
+- A Modbus server that starts takes each flow's last value from the gateways' memory. If two of them have restarted since, or are away, it looks the value up in history, which takes minutes for thousands of flows.
+  Such a value is `stale` and has no age, so the default map holds NaN, if the gateway that heard it is away or has restarted since.
+  A flow stays `none` if its units or values have changed, or if its value is needed from history and is over an hour overdue or may not be the last.
+- Just before an admission, MQTT sends the status that it ends once more, with a `valid_until_ms` that has passed. The broker keeps that for up to 2 s.
+- On a narrow link, a status may expire before its repeat comes. A reading's quality is as of the broker's answer to the probe.

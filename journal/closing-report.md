@@ -37,3 +37,15 @@ one kind all come from one host, so joining the files needs no sort.
 ## Details that the manual leaves out
 
 A live run's report calls the machine too slow, as does `machine_too_slow` in `summary.json`, if the air lags by 1 ms or a host by 4 ms at the 99th percentile.
+
+The report's `To gateways` and `To devices` lines say what became of each unicast frame at the radio that it was for:
+
+| fate | the receiver |
+|---|---|
+| `succeeded` | got it, and the sender got the acknowledgement |
+| `receiver_off`, `receiver_sending`, `receiver_turning`, `other_channel` | could not hear its first bit |
+| `locked_on_other` | was busy with an earlier frame, perhaps another's |
+| `too_weak`, `bit_errors` | did not lock onto it, or lost it to noise and interference |
+| `receiver_left` | locked onto it, then retuned or began to send |
+| `dropped` | lost it to a `loss` event, a measured link's ratio, or full buffers |
+| `ack_lost` | got it, but the sender did not learn so |

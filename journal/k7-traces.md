@@ -32,3 +32,9 @@ Now each row is held once, and a link points to the series that speak of it. A l
 
 On Grenoble, `punctual links` and the `alarm` run with seed 1 print the same bytes as before. That run took 1.5 s against 1.0 s,
 once each on a busy machine.
+
+## Details that the manual leaves out
+
+- A row with one channel is part of a test burst, so a missing row means that nothing arrived.
+- A row with a range of channels or none, or from SmartMesh, is a working network's report. A missing report changes nothing, and a link that one end reports works both ways.
+- An empty `src` or `dst` means all the other's neighbours. An empty `pdr` is 0, and an empty `mean_rssi` is the link's mean or else -85 dBm.

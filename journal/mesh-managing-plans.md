@@ -57,3 +57,9 @@ Each row is one run, with a full radio's contention slower than on main:
 
 With no alarm, about 15 devices a second got their part until the start, and about one a second after it. So delivery was on course, and the fixed start ended it. None of these changes was kept.
 What replaced the fixed start is in [mesh-changing-plans.md](mesh-changing-plans.md) and [mesh-standby-plans.md](mesh-standby-plans.md).
+
+## Details that the manual leaves out
+
+- Because the plan spreads the load, devices can't all rush to one parent that looks best.
+- A node that lost frames during the survey reports when it hears well again, and the next plan uses its links.
+- If two gateways can't reach each other for a second, the others pass their planning messages on.

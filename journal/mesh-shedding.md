@@ -76,3 +76,7 @@ At c1b36d29, with 8 radios: `full-alarm` for 20 s, with `min_period_ms` lowered 
 The aim is 45,000, and 90% of the peak at twice the load. It keeps 63%. The mesh goes on carrying as much, but for flows that are marked: at 65,600, 341 were out with their budgets spent.
 
 No constant mends that. At 65,600 and a share of 0.466, shedding at 1.15 times the capacity with half the memory gave 0.478, filling hops to 82% gave 0.458, and a fifth of the price on busy relays 0.465. None was kept.
+
+## Details that the manual leaves out
+
+A sensor that has been given up sends spare readings again after 20 s, if only such flows are shed. A heavy one sends only some: at most one in 90 ms, and 2% of a radio. A gateway rations the commands of valves that are not admitted.

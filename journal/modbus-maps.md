@@ -63,3 +63,9 @@ In each run's last scan at most one flow was not `good`.
 | a user's map of 7,722 rows | 12.0, 11.4, 13.1% | 2.0 to 2.1 ms | 5.8 ms |
 
 The target was half a core, so nothing was tuned.
+
+## Details that the manual leaves out
+
+- In the printed default map, the addresses, `unit` and `register_type` may be edited, and a column for scaling added. `--map-file FILE --map` prints such a file in the usual form.
+- An address that could be either an offset or a reference number, as `coil` with `00001`, is refused.
+- A map's rows follow their flows by name through changes of the plant. The substitute `last` takes only a value that has the present units.

@@ -135,3 +135,31 @@ Offers are still judged on one seed, and taking only some of them is untried. Th
 **Luck.** On seeds 1 to 8 the unit admits 274, 279, 275, 279, 279, 275, 279 and 279 flows, and with those two offers 237, 279, 275, 263, 279, 275, 279
 and 279. So one run can still say that nothing is needed. `--fix` now runs two more seeds before it says so, and adds what the worse one needs.
 The price is hardware: the 60 crowded sensors of `test_sizing.py` get 12 radios and a third gateway, where 8 radios hold the share but lose up to three flows.
+
+## Details that the manual leaves out
+
+`--jobs` does not change the answer. For the headroom, each size of alarm is played for 15 s, and the largest that is carried then for 2 minutes or 300,000 messages, whichever comes first.
+In `--any-one-loss`, flows that the scenario has closed at the time of the loss run throughout. In `--fix`, so do flows that the scenario never opens while it is watched.
+
+### JSON
+
+```json
+{"version": 1, "plant": "pilot", "router": "punctual", "seed": 1, "watched_s": 15,
+ "quiet": {"admitted": 68, "not_admitted": 1, "loops": 3, "loops_held": 2, "promises_kept": true},
+ "flows": [{"flow": "PV-1008.OUT", "deadline_ms": 60, "q": 0.99,
+            "quiet": {"admitted": false, "hops": 1, "bound_ms": 60, "cause": "path_too_slow", "blame": "PV-1008", "reason": "..."},
+            "offer": {"deadline_ms": 90, "q": 0.99}, "rate": null}]}
+```
+
+With a scenario there is a `scenario` beside each `quiet`. The one at the top also has `watched_from_s`, `watched_s` and
+`later_events`, which counts the events that begin after the watch.
+
+| with | keys |
+|---|---|
+| weaker terms | `with_offers` has `quiet` and `scenario` as above, each with its `displaced` flows; `withdrawn`, if that was worse; and `in_vain`, the flows that asked for less there and were not admitted |
+| slower rates | a flow's `rate` has `period_ms` and `min_period_ms`, and `with_rates` is like `with_offers`. `offer` and `rate` have `watchdog_ms` if that must rise |
+| the headroom | `headroom` has `gateways` (`gateway`, `load`, `promised_share`, `carried`, `failed`, `headroom`), `relays` (`device`, `load`, `promised_share`, `on_air`, `headroom`), `relay_carried`, `can_burst`, `left_out`, and `largest_alarm` and `too_large` (`sensors`, `messages_per_s`, `promised_share`, `loops_lost`) |
+| `--any-one-loss` | after `seed`, only the run `intact`, and `losses` (`device`, `role`, `promised_share`, `loops_lost`, `loops_interrupted`) |
+| `--fix` | after `seed`, only `enough`, `enough_under_other_site_seeds`, `gateway_radios`, `added` (`device`, `role`, `x_m`, `y_m`), the run `before`, and the runs `after`, each with its `site_seed` and `seed` |
+
+Each of those runs has `promised_share`, `not_admitted`, `loops`, `loops_lost` and `promises_kept`.

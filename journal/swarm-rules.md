@@ -115,3 +115,16 @@ message that another gateway heard misses in replication.
 
 Both rows are tests. **Over 24 seeds of `herd`, only about 85% are back in time,** where the unplanned mesh has 98%. The only way out of that cell is one link of about 0 dB.
 A run that breaks a rule of the swarm's ledger always fails.
+
+## Details that the manual leaves out
+
+Seeds from 1,000,000 on may also give devices old files.
+
+| failure | means |
+|---|---|
+| `unsynced`, `backdated` | a message was handed over before two disks had synced it, or against an old clock reading |
+| `unfenced`, `shared_window` | a valve obeyed a replaced controller, or two controllers together overdrew its window |
+| `serial_reused`, `unsealed` | two messages of a flow share a serial, a frame has no tag, or more frames share tags than chance explains |
+| `history_...`, `single_copy`, `no_copy` | history is wrong, lacks a row without warning or warns needlessly, or a row was not repaired |
+| `stuck`, `not_readmitted`, `stale_cause` | 60 s after the faults, a flow with a path and budget is not back, or its mark still blames the gateways |
+| `crash` | an invariant broke |
