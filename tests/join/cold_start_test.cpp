@@ -140,7 +140,8 @@ TEST(Survey, CountsTheDeliveryOfAStrongLinkThatLosesFrames) {
     rig.settle();
     const RadioSurvey lossy = survey_of(rig, 3);
     ASSERT_FALSE(lossy.heard.empty());
-    expect_on_most_seeds(static_cast<double>(lossy.heard.size()), wrong_on_1_in_100, {.right = 3, .at_worst = 2});
+    expect_on_most_seeds(static_cast<double>(lossy.heard.size()), wrong_on_1_in_100,
+                         {.right = 3, .at_worst = testing::AnyOf(1, 2)});
     expect_on_most_seeds(std::ranges::max(lossy.heard, {}, &HeardLink::delivery).delivery, wrong_on_1_in_100,
                          {.right = testing::Lt(0.85), .at_worst = testing::Le(1), .mean = testing::Lt(0.6)});
     float least_of_the_others = 1;

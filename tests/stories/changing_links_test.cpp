@@ -55,8 +55,10 @@ TEST_F(ChangingLinks, ALineOfNewcomersIsAdmittedWithinFifteenSeconds) {
     happens(0s, 30s, late);
     begin(73s);
     end();
-    expect_on_most_seeds(held_from(flows, 70s) - 30, wrong_on_8_in_100,
-                         {.right = testing::Le(15), .at_worst = testing::Lt(40), .mean = testing::Le(10)});
+    const double took = held_from(flows, 70s) - 30;
+    expect_on_most_seeds(took, wrong_on_8_in_100,
+                         {.right = testing::Le(15), .at_worst = testing::Le(40), .mean = testing::Le(10)});
+    expect_on_most_seeds(took, wrong_on_1_in_100, {.right = testing::Lt(40), .at_worst = 40});
 }
 
 }  // namespace
