@@ -1,5 +1,4 @@
 #include "data_plane/plans.hpp"
-#include "support/known_issue.hpp"
 
 namespace punctual::mesh::commands_test {
 namespace {
@@ -82,7 +81,7 @@ TEST(Commands, ThatLoseTheirFitAtAGatewayAndExpireCostTheValveItsVerdict) {
     EXPECT_NE(rig.ways_down[valve].value().verdict, Verdict::fits);
 }
 
-TEST(Commands, KnownIssueOnesThatLoseTheirFitAtARelayAndExpireLeaveTheValveItsVerdict) {
+TEST(Commands, ThatLoseTheirFitAtARelayAndExpireCostTheValveItsVerdictUntilTheRelayHasRoom) {
     Rig rig(4);
     rig.valves[valve] = {
         .id = valve, .direction = Direction::down, .period = 1s, .deadline = 60ms, .q = 0.6, .priority = 1};
@@ -101,8 +100,9 @@ TEST(Commands, KnownIssueOnesThatLoseTheirFitAtARelayAndExpireLeaveTheValveItsVe
         rig.send(1, other_valve, {200ms, 0, 0, Kind::command});
     });
     ASSERT_LT(rig.on_time(valve), 0.5);
-    const bool fits = rig.ways_down[valve].value().verdict == Verdict::fits;
-    expect_known_issue(fits, {.right = testing::IsFalse(), .at_worst = testing::IsTrue()});
+    EXPECT_EQ(rig.ways_down[valve].value().verdict, Verdict::busy_relay);
+    rig.repeat(100ms, 10s, [&] { rig.send(0, valve, {60ms, 2, 1, Kind::command}); });
+    EXPECT_EQ(rig.ways_down[valve].value().verdict, Verdict::fits);
 }
 
 TEST(Commands, ForADeadValveAreSeldomTried) {

@@ -180,6 +180,8 @@ public:
             const bool is_full =
                 appointment != nullptr &&
                 reception.frame.body.size() > clock.timing.body_bytes_in(appointment->length, long_ack_bytes);
+            if (last_went_down_ && acknowledger.is_long(radio) && data.list.messages.front().goes_down())
+                sender.downward().on_news_told(now);
             last_went_down_ = data.list.messages.front().goes_down();
             using Room = Acknowledger::Room;
             acknowledger.on_messages(now, radio,

@@ -15,6 +15,8 @@ constexpr double usual_command_success = 0.97;
 constexpr std::size_t usual_body_bytes = 22;
 constexpr Duration downward_news_life = 20s;
 constexpr Duration unused_news_life = 4s;
+/// A way's whole delay is kept apart for as long as a `HopMeter` keeps the sample that made it differ.
+constexpr Duration whole_delay_memory = 4s;
 /// A closed way is tried again after this time.
 constexpr Duration closed_way_life = 1s;
 /// A link that fails more than this is to blame for a bound that does not fit.
@@ -71,6 +73,9 @@ bool is_dead(Instant now, const LinkState& link, const Timing& timing) {
 bool is_shunned(Instant now, const LinkState& link) {
     return link.failures() >= failures_to_leave && now < link.retry_at();
 }
+
+/// Whether the command is forwarded by its bound. Any other always goes last.
+bool goes_by_bound(const Message& command) { return !command.is_spare() && command.tenure != Tenure::heavy_newcomer; }
 
 }  // namespace
 
@@ -161,11 +166,29 @@ Duration Downward::queues_beyond(Instant now, const Way& way) const {
     return way.news.queued > 0 ? Backlog{way.news.queued * usual_slot_}.after(now - way.news_at).wait : 0us;
 }
 
-Delay Downward::beyond(Instant now, const Way& way) const {
+bool Downward::has_news(Instant now, const Way& way, Instant news_at) {
     // Bad news keeps commands from a way, and with them all better news.
-    const bool has_news =
-        now < way.news_at + (way.sent_at + unused_news_life < now ? unused_news_life : downward_news_life);
-    return hop_toll(now, guard_, *way.link) + (has_news ? way.news.delay : std::max(way.hops - 1, 0) * usual_hop_);
+    return now < news_at + (way.sent_at + unused_news_life < now ? unused_news_life : downward_news_life);
+}
+
+Delay Downward::beyond(Instant now, const Way& way) const {
+    return hop_toll(now, guard_, *way.link) +
+           (has_news(now, way, way.news_at) ? way.news.delay : std::max(way.hops - 1, 0) * usual_hop_);
+}
+
+Delay Downward::delay(Instant now, const Way& way, std::uint8_t priority) const {
+    return way.link->meter_for(priority).delay(now) + beyond(now, way);
+}
+
+std::optional<Delay> Downward::whole_delay(Instant now, FlowId flow, const Way& way, std::uint8_t priority) const {
+    const auto own = whole_meters_.find({way.next, way.link->is_lesser(priority)});
+    const auto far = whole_news_.find({flow, way.next});
+    const bool differs_here = own != whole_meters_.end() && now < own->second.until;
+    const bool differs_beyond = far != whole_news_.end() && has_news(now, way, far->second.at) &&
+                                way.news_at < far->second.at + whole_delay_memory;
+    if (!differs_here && !differs_beyond) return std::nullopt;
+    return (differs_here ? own->second.meter : way.link->meter_for(priority)).delay(now) +
+           (differs_beyond ? hop_toll(now, guard_, *way.link) + far->second.delay : beyond(now, way));
 }
 
 Instant Downward::soonest(const LinkState& link, const Queued& item, Instant from, bool clear) const {
@@ -188,7 +211,7 @@ Downward::Heading Downward::heading(Instant now, const Queued& item, Instant fro
     const Route* route = find(message.flow);
     if (route == nullptr) return {};
     for (const Way& way : route->ways) {
-        if (message.is_spare() || message.tenure == Tenure::heavy_newcomer || !works(now, way)) continue;
+        if (!goes_by_bound(message) || !works(now, way)) continue;
         const Delay queues = Delay::fixed(queues_beyond(now, way));
         const Instant latest = latest_start(message, way.link->hurried.delay(now) + beyond(now, way) + queues);
         if (latest >= from + clock_.timing.cycle() || latest >= soonest(*way.link, item, from))
@@ -323,28 +346,46 @@ void Downward::end_wait(const LinkState& link, Queued& item, Instant until) cons
     item.planned_arrival = first == never ? until : std::max(first, until - (clear == never ? 0us : clear - first));
 }
 
+void Downward::note_priority(const Message& command) {
+    if (Route* route = find(command.flow)) route->priority = command.priority;
+}
+
+HopMeter* Downward::whole_meter(Instant now, LinkState& link, std::uint8_t priority, bool differs) {
+    const std::pair key(link.plan.neighbour, link.is_lesser(priority));
+    std::erase_if(whole_meters_, [&](const auto& kept) { return now >= kept.second.until; });
+    if (differs)
+        whole_meters_.try_emplace(key, WholeMeter{link.meter_for(priority)}).first->second.until =
+            now + whole_delay_memory;
+    const auto kept = whole_meters_.find(key);
+    return kept != whole_meters_.end() ? &kept->second.meter : nullptr;
+}
+
 void Downward::measure(Instant now, LinkState& link, const Queued& item, std::optional<Instant> last_try) {
+    note_priority(item.message);
+    if (!goes_by_bound(item.message)) return;
     const std::uint8_t priority = item.message.priority;
-    if (Route* route = find(item.message.flow)) route->priority = priority;
-    if (!item.has_fitted()) return;
     link.best_priority = std::min(link.best_priority, priority);
     const Duration gap = retry_gap(link.plan, clock_.timing, bytes_for(data_overhead_bits + item.bits));
     // One that has expired would have needed another try at least.
     const Duration tries = (last_try ? now - *last_try : gap) + std::max(item.tries - 1, 0) * gap;
     const Duration served = std::min(item.planned_arrival, now) - item.arrived + tries;
-    // A gateway's meter gives the verdict, which must allow for commands that have had to go last. A relay's is news,
-    // where such waits would make the next commands go last too.
-    const bool went_last = item.unfit && item.from == broadcast;
-    link.meter_for(priority).add(now, went_last ? now - item.arrived + (last_try ? 0us : gap) : served);
+    const bool went_last = item.unfit || !item.has_fitted();
+    const Duration whole = went_last ? now - item.arrived + (last_try ? 0us : gap) : served;
+    const bool differs = whole > served + usual_slot_ || (went_last && !last_try);
+    // One that a gateway's bound never fitted says nothing that the bound does not.
+    const bool counts = item.has_fitted() || item.from != broadcast;
+    if (HopMeter* meter = counts ? whole_meter(now, link, priority, differs) : nullptr) meter->add(now, whole);
+    if (!item.has_fitted()) return;
+    link.meter_for(priority).add(now, served);
     if (item.tries > 0) link.hurried.add(now, tries);
 }
 
 void Downward::on_try(Instant now, const Slot& slot, bool delivered) {
+    LinkState& link = *slot.link;
     if (!delivered) {
-        spare_pauses_[slot.link->plan.neighbour] = now + spare_pause_cycles * clock_.timing.cycle();
+        spare_pauses_[link.plan.neighbour] = now + spare_pause_cycles * clock_.timing.cycle();
         return;
     }
-    LinkState& link = *slot.link;
     const Timing& timing = clock_.timing;
     link.busy_until = now;
     int to_pass_on = 0;
@@ -373,14 +414,21 @@ void Downward::on_queued(Instant now, FlowId flow) {
 
 void Downward::on_loss(Instant now, const Queued& item, DropReason reason) {
     LinkState* link = present_link(now, item.message.flow);
-    if (link == nullptr || !item.has_fitted()) return;
+    if (link == nullptr || !goes_by_bound(item.message)) return;
     if (reason != DropReason::queue_full) return measure(now, *link, item, std::nullopt);
-    link->meter_for(item.message.priority).add_drop(now);
+    note_priority(item.message);
+    if (HopMeter* meter = whole_meter(now, *link, item.message.priority, !item.has_fitted())) meter->add_drop(now);
+    if (item.has_fitted()) link->meter_for(item.message.priority).add_drop(now);
 }
 
 void Downward::on_news(Instant now, const LinkState& link, const WayDownNews& news) {
     Route* route = find(news.flow);
     if (route == nullptr) return;
+    std::erase_if(whole_news_, [&](const auto& kept) { return now >= kept.second.at + downward_news_life; });
+    if (news.is_whole) {
+        whole_news_[{news.flow, link.plan.neighbour}] = {news.delay, now};
+        return;
+    }
     for (Way& way : route->ways) {
         if (way.link != &link) continue;
         way.news = news;
@@ -389,24 +437,36 @@ void Downward::on_news(Instant now, const LinkState& link, const WayDownNews& ne
 }
 
 std::optional<WayDownNews> Downward::next_news(Instant now) {
-    Route* next = nullptr;
-    for (Route& route : routes_) {
+    const Route* next = nullptr;
+    for (const Route& route : routes_) {
         if (now < route.used_at + downward_news_life && (next == nullptr || route.told_at < next->told_at))
             next = &route;
     }
-    if (next == nullptr) return std::nullopt;
-    next->told_at = now;
-    const Way* way = present(now, *next);
-    if (way == nullptr) return WayDownNews{.flow = next->flow, .closed = true};
+    loaded_ = next != nullptr ? std::optional(news_of(now, *next)) : std::nullopt;
+    return loaded_;
+}
+
+void Downward::on_news_told(Instant now) {
+    if (!loaded_) return;
+    if (Route* route = find(loaded_->flow)) {
+        route->told_at = now;
+        route->told_whole = loaded_->is_whole;
+    }
+}
+
+WayDownNews Downward::news_of(Instant now, const Route& route) const {
+    const Way* way = present(now, route);
+    if (way == nullptr) return {.flow = route.flow, .closed = true};
     const bool closed = is_dead(now, *way->link, clock_.timing);
+    if (const auto whole = whole_delay(now, route.flow, *way, route.priority); whole && !closed && !route.told_whole)
+        return {.flow = route.flow, .delay = *whole, .is_whole = true};
     const auto waiting = std::ranges::count_if(queue_.items(), [&](const Queued& item) {
         return item.waits(Direction::down) && item.has_fitted() && !item.unfit &&
-               item.message.priority <= next->priority;
+               item.message.priority <= route.priority;
     });
     const auto queued = std::min<std::ptrdiff_t>(waiting + (queues_beyond(now, *way) + usual_slot_ / 2) / usual_slot_,
                                                  WayDownNews::most_queued);
-    return WayDownNews{next->flow, way->link->meter_for(next->priority).delay(now) + beyond(now, *way), closed,
-                       static_cast<std::uint8_t>(queued)};
+    return {route.flow, delay(now, *way, route.priority), closed, static_cast<std::uint8_t>(queued)};
 }
 
 std::optional<Downward::Assessment> Downward::assess(Instant now, const FlowSpec& flow) const {
@@ -419,8 +479,8 @@ std::optional<Downward::Assessment> Downward::assess(Instant now, const FlowSpec
                present_link(now, item.message.flow) == &link;
     });
     const Duration wait = ahead * (clock_.timing.frame_time(usual_body_bytes) - clock_.timing.frame_time(0));
-    const Delay path =
-        link.meter_for(flow.priority).delay(now) + beyond(now, *way) + Delay::fixed(wait + queues_beyond(now, *way));
+    const Delay path = whole_delay(now, flow.id, *way, flow.priority).value_or(delay(now, *way, flow.priority)) +
+                       Delay::fixed(wait + queues_beyond(now, *way));
     Assessment result{{.bound = delay_bound(path, theta_, flow.q),
                        .chebyshev_bound = chebyshev_bound(path, flow.q),
                        .hops = way->hops,

@@ -15,6 +15,10 @@ namespace punctual::mesh {
 /// A promised command takes the planned way, or the detour, only if that one's bound fits its time left. It may then
 /// preempt appointments. Each try asks anew. One that neither fits is counted, and has only clear windows that no other
 /// command wants.
+///
+/// So a way has two delays. Commands are forwarded by that of commands which keep their place. A valve's verdict goes
+/// by the *whole* delay, which has the waits of those that went last too. To forward by that would make the next ones
+/// go last as well.
 class Downward {
 public:
     Downward(const SlotClock& clock, const HopGuard& guard, Queue& queue, Random& random);
@@ -33,6 +37,8 @@ public:
     void on_news(Instant now, const LinkState& link, const WayDownNews& news);
     /// Of the flows that have lately come by, the one that has gone longest untold.
     std::optional<WayDownNews> next_news(Instant now);
+    /// An acknowledgement has taken the last such news to a sender of commands. Most are loaded and never sent.
+    void on_news_told(Instant now);
 
     /// The first way that works, or else the least bad. Null if no frame can be sealed for either.
     [[nodiscard]] LinkState* present_link(Instant now, FlowId flow) const;
@@ -57,6 +63,16 @@ private:
         Instant used_at = Instant::min();
         Instant told_at = Instant::min();
         std::uint8_t priority = 0;  ///< Of its last command.
+        bool told_whole = false;    ///< Its two delays take turns.
+    };
+    /// A link's `meter_for` with whole delays. It is kept only while that differs.
+    struct WholeMeter {
+        HopMeter meter;
+        Instant until;
+    };
+    struct WholeNews {
+        Delay delay;
+        Instant at;
     };
     /// Where a command would go if it went at once.
     struct Heading {
@@ -68,13 +84,23 @@ private:
     [[nodiscard]] Route* find(FlowId flow);
     [[nodiscard]] bool works(Instant now, const Way& way) const;
     [[nodiscard]] const Way* present(Instant now, const Route& route) const;
+    [[nodiscard]] static bool has_news(Instant now, const Way& way, Instant news_at);
     [[nodiscard]] Delay beyond(Instant now, const Way& way) const;
+    /// From here to the valve, for a command that keeps its place.
+    [[nodiscard]] Delay delay(Instant now, const Way& way, std::uint8_t priority) const;
+    /// Nothing unless commands have lately gone last, here or further on.
+    [[nodiscard]] std::optional<Delay> whole_delay(Instant now, FlowId flow, const Way& way,
+                                                   std::uint8_t priority) const;
     [[nodiscard]] Heading heading(Instant now, const Queued& item, Instant from) const;
     [[nodiscard]] Instant latest_start(const Message& command, const Delay& delay) const;
     /// The command has waited until now for its first try, or until no bound fitted it any more.
     void end_wait(const LinkState& link, Queued& item, Instant until) const;
     /// The command's stay here has ended, with a try that began at `last_try`, or else by its expiry.
     void measure(Instant now, LinkState& link, const Queued& item, std::optional<Instant> last_try);
+    void note_priority(const Message& command);
+    /// Null unless the whole delays have lately differed from the others, or the next sample `differs`.
+    HopMeter* whole_meter(Instant now, LinkState& link, std::uint8_t priority, bool differs);
+    [[nodiscard]] WayDownNews news_of(Instant now, const Route& route) const;
     /// The first bit of the link's next window that can hold the command, or `never`.
     [[nodiscard]] Instant soonest(const LinkState& link, const Queued& item, Instant from, bool clear = false) const;
     /// The wait behind the commands that are queued at later hops. Old news counts for less.
@@ -91,6 +117,10 @@ private:
     Delay usual_hop_;
     /// Until when each link takes no spare commands. A relay that retried those at will would be deaf to promised ones.
     std::map<Address, Instant> spare_pauses_;
+    /// By neighbour, and by whether they are of its `lesser_meter`.
+    std::map<std::pair<Address, bool>, WholeMeter> whole_meters_;
+    std::map<std::pair<FlowId, Address>, WholeNews> whole_news_;
+    std::optional<WayDownNews> loaded_;
     std::vector<Route> routes_;  ///< In the order of `flow`.
 };
 

@@ -63,7 +63,6 @@ AckNews encode(const News& news) {
     out.put_flag(news.damaging);
     const bool is_way_up = std::holds_alternative<WayUpNews>(news.topic);
     out.put_flag(is_way_up);
-    if (!is_way_up) out.put_flag(std::holds_alternative<WayDownNews>(news.topic));
     std::visit(Overloaded{[&](const WayUpNews& up) {
                               put_delay(out, up.excess);
                               put<WaitCode>(out, static_cast<float>(to_ms(up.queues.wait)));
@@ -72,11 +71,15 @@ AckNews encode(const News& news) {
                               out.put(up.closed ? closed_code : roomy ? roomy_code : up.level, flow_rank_bits);
                           },
                           [&](const WayDownNews& down) {
+                              out.put_flag(!down.is_whole);
+                              if (down.is_whole) out.put_flag(true);
                               out.put(number(down.flow), id_bits);
                               put_delay(out, down.delay);
+                              if (down.is_whole) return;
                               out.put(down.closed ? WayDownNews::most_queued + 1 : down.queued, queued_bits);
                           },
                           [&](const Objection& objection) {
+                              out.put(0, 2);
                               out.put(number(objection.relay), id_bits);
                               out.put_flag(objection.flow.has_value());
                               if (objection.flow) out.put(number(*objection.flow), id_bits);
@@ -109,6 +112,8 @@ std::optional<News> decode_news(const AckNews& bytes) {
         const auto code = in.take<std::uint8_t>(queued_bits);
         down.closed = code > WayDownNews::most_queued;
         down.queued = down.closed ? 0 : code;
+    } else if (in.take_flag()) {
+        news.topic = WayDownNews{.flow = in.take<FlowId>(id_bits), .delay = take_delay(in), .is_whole = true};
     } else {
         auto& objection = news.topic.emplace<Objection>();
         objection.relay = in.take<Address>(id_bits);

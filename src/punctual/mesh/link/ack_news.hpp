@@ -44,6 +44,8 @@ struct WayDownNews {
     Delay delay;
     bool closed = false;
     std::uint8_t queued = 0;  ///< The commands that are now waiting on the way, and would go first.
+    /// Its `delay` has the whole waits of commands that had to go last. Such news says nothing else.
+    bool is_whole = false;
 };
 
 /// Frames that their sender took for acknowledged, and that the acknowledging node never accepted.

@@ -35,6 +35,8 @@ public:
     /// Where a frame came. A full appointment has no room for a long acknowledgement.
     enum class Room : std::uint8_t { window, appointment, full_appointment };
     void on_messages(Instant now, std::size_t radio, Room room);
+    /// Whether the acknowledgement that the radio has loaded has news.
+    [[nodiscard]] bool is_long(std::size_t radio) const { return states_.at(radio).is_long; }
     /// A frame has failed its tag. Its sender may not know that this node has restarted.
     void on_refused(Instant now, std::size_t radio);
     /// A frame has passed its tag, and may have shown that some before it were lost after their acknowledgement.

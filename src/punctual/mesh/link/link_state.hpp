@@ -75,7 +75,8 @@ public:
     std::uint8_t best_priority = lowest_priority;
     HopMeter lesser_meter;
 
-    HopMeter& meter_for(std::uint8_t priority) { return priority <= best_priority ? meter : lesser_meter; }
+    [[nodiscard]] bool is_lesser(std::uint8_t priority) const { return priority > best_priority; }
+    HopMeter& meter_for(std::uint8_t priority) { return is_lesser(priority) ? lesser_meter : meter; }
 
 private:
     /// The chance that a recent fade or interferer still spoils the channel.
