@@ -96,6 +96,12 @@ public:
         prior_ = prior;
         theta_ = theta;
     }
+    /// A meter with the same prior and no samples.
+    [[nodiscard]] HopMeter unused() const {
+        HopMeter meter;
+        meter.set_prior(prior_, theta_);
+        return meter;
+    }
     void add(Instant now, Duration delay) { present(now).add(delay, theta_); }
     void add_drop(Instant now) { present(now).add_drop(); }
     [[nodiscard]] DelaySamples samples(Instant now) const;

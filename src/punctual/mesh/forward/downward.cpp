@@ -100,15 +100,15 @@ void Downward::set_plan(const NodePlan& plan, std::span<LinkState> links) {
         for (const FarWindow& window : link.plan.windows) success = std::max<double>(success, window.channel.success);
         const Duration gap = retry_gap(link.plan, timing, usual_body_bytes);
         const Duration crossing = timing.frame_time(usual_body_bytes);
-        for (HopMeter* meter : {&link.meter, &link.lesser_meter})
-            meter->set_prior(planned_hop(crossing + mean_wait(link.plan, timing), gap, success, theta_), theta_);
+        link.set_prior(planned_hop(crossing + mean_wait(link.plan, timing), gap, success, theta_), theta_);
         link.hurried.set_prior(planned_hop(crossing, gap, success, theta_), theta_);
     }
     spare_pauses_.clear();
     // The old routes' links are gone, and only their news is kept.
     const std::vector<Route> before = std::exchange(routes_, {});
+    routes_.reserve(plan.routes.size());
     for (const CommandRoute& planned : plan.routes) {
-        Route route{planned.flow};
+        Route route{.flow = planned.flow};
         const auto old = std::ranges::lower_bound(before, planned.flow, {}, &Route::flow);
         const auto add = [&](CommandRoute::Way way) {
             const auto link = std::ranges::find_if(

@@ -58,10 +58,10 @@ private:
         Instant sent_at = Instant::min();  ///< When it last took a command.
     };
     struct Route {
-        FlowId flow{};
         Few<Way, 2> ways;
         Instant used_at = Instant::min();
         Instant told_at = Instant::min();
+        FlowId flow{};
         std::uint8_t priority = 0;  ///< Of its last command.
         bool told_whole = false;    ///< Its two delays take turns.
     };
@@ -117,7 +117,7 @@ private:
     Delay usual_hop_;
     /// Until when each link takes no spare commands. A relay that retried those at will would be deaf to promised ones.
     std::map<Address, Instant> spare_pauses_;
-    /// By neighbour, and by whether they are of its `lesser_meter`.
+    /// By neighbour, and by whether they are of its lesser commands.
     std::map<std::pair<Address, bool>, WholeMeter> whole_meters_;
     std::map<std::pair<FlowId, Address>, WholeNews> whole_news_;
     std::optional<WayDownNews> loaded_;

@@ -43,10 +43,11 @@ LinkState::LinkState(const Link& link, std::span<const Appointment> own, const T
     windows.reserve(link.windows.size());
     appointments.clear();
     const std::size_t ack_bytes = goes_down() || link.gateway ? 0 : long_ack_bytes;
+    static_assert(max_body_bytes <= UINT8_MAX);
+    const auto bytes_in = [&](Tick ticks) { return static_cast<std::uint8_t>(timing.body_bytes_in(ticks, ack_bytes)); };
     for (const FarWindow& window : link.windows) {
         const Tick clear = std::min(window.clear_length, room_before(window.start, own, timing));
-        windows.push_back({window.channel.success, timing.body_bytes_in(clear, ack_bytes),
-                           timing.body_bytes_in(std::max(clear, window.longest), ack_bytes)});
+        windows.push_back({window.channel.success, bytes_in(clear), bytes_in(std::max(clear, window.longest))});
     }
     for (const Appointment& appointment : link.appointments) {
         AppointmentState& state = appointments.emplace_back();
@@ -58,6 +59,17 @@ LinkState::LinkState(const Link& link, std::span<const Appointment> own, const T
                 state = before->appointments[old];
         }
     }
+}
+
+HopMeter& LinkState::meter_for(std::uint8_t priority) {
+    if (!is_lesser(priority)) return meter;
+    if (lesser_meter_.empty()) lesser_meter_.push_back(meter.unused());
+    return lesser_meter_.front();
+}
+
+void LinkState::set_prior(const DelaySamples& prior, Theta theta) {
+    meter.set_prior(prior, theta);
+    for (HopMeter& lesser : lesser_meter_) lesser.set_prior(prior, theta);
 }
 
 float LinkState::trouble_left(Instant now) const {

@@ -16,9 +16,9 @@ inline constexpr int failures_to_break = 3;
 class LinkState {
 public:
     struct WindowState {
-        float success = 1;            ///< In the long run. It starts as planned.
-        std::size_t clear_bytes = 0;  ///< The longest body that costs no appointment.
-        std::size_t most_bytes = 0;
+        float success = 1;             ///< In the long run. It starts as planned.
+        std::uint8_t clear_bytes = 0;  ///< The longest body that costs no appointment.
+        std::uint8_t most_bytes = 0;
     };
     struct AppointmentState {
         Few<float, most_appointment_channels> success;
@@ -73,10 +73,11 @@ public:
     HopMeter hurried;
     /// Of the commands so far. Lesser ones wait for these, so they have a meter of their own.
     std::uint8_t best_priority = lowest_priority;
-    HopMeter lesser_meter;
 
     [[nodiscard]] bool is_lesser(std::uint8_t priority) const { return priority > best_priority; }
-    HopMeter& meter_for(std::uint8_t priority) { return is_lesser(priority) ? lesser_meter : meter; }
+    HopMeter& meter_for(std::uint8_t priority);
+    /// For the meters of every priority.
+    void set_prior(const DelaySamples& prior, Theta theta);
 
 private:
     /// The chance that a recent fade or interferer still spoils the channel.
@@ -84,6 +85,8 @@ private:
     [[nodiscard]] float trouble_left(Instant now) const;
     void set_trouble(Instant now, Channel channel, float risk);
 
+    /// One at most, made when it is first needed. Most links carry one priority, and a relay has 32 of them.
+    std::vector<HopMeter> lesser_meter_;
     ByChannel<float> troubles_{};  ///< As of `troubled_at_`.
     Instant troubled_at_ = never;
     Duration cycle_;
