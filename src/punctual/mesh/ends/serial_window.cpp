@@ -42,7 +42,8 @@ std::optional<Serial> SerialWindow::find(const Message& message, const Contents&
         if (contents.is_of(0)) return 0;
         --tries;
     }
-    if (message.kind == Kind::proof && flow.direction == Direction::down) {
+    // A receipt may have been on its way as the next controller's opening passed.
+    if (flow.direction == Direction::down) {
         for (const Serial first : {heard_ ? heard_->serial : 0, left_ - left_ % span}) {
             const Serial behind = first + (message.serial - first) % span;
             if (contents.is_of(behind)) return behind;

@@ -15,7 +15,8 @@ inline constexpr Serial serial_stride = 32;
 
 /// The serials that a gateway accepts of one flow: those near the latest that it knows of, and for a brief reading
 /// those that the flow would have reached by now at either of its declared paces. A valve's latest is that of a command
-/// that may never have reached it, so its proofs may also be where it was last heard, or in the term before.
+/// that may never have reached it, so its proofs and receipts may also be where it was last heard, or in the term
+/// before.
 class SerialWindow {
 public:
     [[nodiscard]] Serial latest() const { return latest_; }
