@@ -98,13 +98,8 @@ bool Serving::update(Instant now, bool ready, const std::vector<wire::HeardContr
 
 // When the controller itself has stopped, no gateway is better than another, and readings should still be stored.
 // It may well be running if peers went out of reach at the same moment. That takes two: one alone is not ready, so it
-// is no better place for the devices. But beyond a gateway that is in a majority, no controller can promise anything.
+// is no better place for the devices.
 bool Serving::peers_went_with_controller(Instant now, const Ring& ring) const {
-    const auto is_here = [&](Address gateway) {
-        const Ring::Member* member = ring.find(gateway);
-        return gateway == ring.self() || (member != nullptr && member->answers(now));
-    };
-    if (ring.quorum().is_majority(is_here)) return false;
     const auto went_with_it = [&](const Ring::Member& member) {
         return !member.answers(now) && member.lost_at && controller_lost_at_ &&
                std::chrono::abs(*member.lost_at - *controller_lost_at_) <= same_event;
