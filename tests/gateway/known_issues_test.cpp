@@ -6,21 +6,6 @@
 namespace punctual::testing {
 namespace {
 
-TEST(Serving, KnownIssueACellWithNoOtherWayWaitsOverTenSecondsIfTheControllerDiesWithTwoGateways) {
-    Cluster cluster(5);
-    cluster[0].only_way = true;
-    ASSERT_TRUE(cluster[0].serving);
-    for (const std::size_t gateway : {3, 4}) cluster.power_off(gateway);
-    cluster.client_stopped = true;
-    Duration away{};
-    for (int step = 0; step < 200; ++step) {
-        cluster.run_for(100ms);
-        if (!cluster[0].serving) away += 100ms;
-    }
-    ASSERT_TRUE(cluster[0].serving);
-    expect_known_issue(away, {.right = ::testing::Le(10s), .at_worst = ::testing::Le(16s)});
-}
-
 /// What a gateway tells its clients in a plant of four, of which only so many have ever run.
 wire::Pulse pulse_of_new_plant(std::size_t started) {
     Cluster cluster(4);

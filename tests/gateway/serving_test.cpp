@@ -68,6 +68,21 @@ TEST(Serving, OfTwoControllersWithValvesDevicesGoToTheOneWithAMajority) {
     EXPECT_TRUE(cluster[1].serving && cluster[2].serving);
 }
 
+TEST(Serving, ACellWithNoOtherWayIsSoonTakenBackIfTheControllerDiesWithAMinorityOfTheGateways) {
+    Cluster cluster(5);
+    cluster[0].only_way = true;
+    ASSERT_TRUE(cluster[0].serving);
+    for (const std::size_t gateway : {3, 4}) cluster.power_off(gateway);
+    cluster.client_stopped = true;
+    Duration away{};
+    for (int step = 0; step < 200; ++step) {
+        cluster.run_for(100ms);
+        if (!cluster[0].serving) away += 100ms;
+    }
+    EXPECT_TRUE(cluster[0].serving);
+    EXPECT_LE(away, 5s);
+}
+
 // Gateway 0 hears controller 1, gateway 2 hears controller 2, and gateway 1 hears both.
 TEST(Serving, KnownIssueAGatewayThatHearsOneOfTwoControllersWithValvesAndAMajorityKeepsItsDevices) {
     Cluster cluster(3);

@@ -12,7 +12,7 @@ constexpr Duration hiccup = 300ms;
 constexpr Duration same_event = 1s;
 // A cell that has another way takes it within this time.
 constexpr Duration moving_time = 5s;
-// Taking devices back from a controller that may be running is worse, so one that moves slowly is waited for.
+// A minority's devices are better off with a controller that may have the majority, so a slow cell is waited for.
 constexpr Duration longest_move = 3 * moving_time;
 
 struct Audience {
@@ -36,6 +36,13 @@ std::map<std::uint64_t, Audience> audiences(Instant now, const std::vector<wire:
         if (member.answers(now)) count(member.pong.controllers, false);
     }
     return found;
+}
+
+bool is_in_majority(Instant now, const Ring& ring) {
+    return ring.quorum().is_majority([&](Address gateway) {
+        const Ring::Member* member = ring.find(gateway);
+        return gateway == ring.self() || (member != nullptr && member->answers(now));
+    });
 }
 
 }  // namespace
@@ -83,7 +90,8 @@ bool Serving::update(Instant now, bool ready, const std::vector<wire::HeardContr
     if (!may_do_better) {
         took_back_ = false;
     } else if (useless_since_ &&
-               mesh.cell_is_stranded(*useless_since_ + (has_controller ? moving_time : longest_move))) {
+               mesh.cell_is_stranded(*useless_since_ +
+                                     (has_controller || is_in_majority(now, ring) ? moving_time : longest_move))) {
         took_back_ = true;
     }
     if (ready && !cut_off && (!may_do_better || took_back_)) {
