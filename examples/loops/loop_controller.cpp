@@ -1,5 +1,7 @@
 #include "loops/loop_controller.hpp"
 
+#include <algorithm>
+
 #include "punctual/client/value.hpp"
 
 namespace loops {
@@ -47,6 +49,15 @@ void LoopController::on_reading(const Reading& reading) {
     loop.pressure = client::value_of(reading.payload);
     loop.sampled = reading.sent_after;
     loop.trusted_until = reading.sent_after + sensor->second.life;
+}
+
+void LoopController::on_charge(const ChargeChange& change) {
+    if (!change.in_charge || !change.last_confirmed || !client::is_sound(change.last_confirmed->payload)) return;
+    // A standby's output has moved nothing, and so may have drifted far from the valve's position.
+    for (auto& [name, loop] : loops_) {
+        if (std::ranges::count(loop.valves, change.flow, &FlowSpec::id) > 0)
+            loop.pid.continue_from(client::value_of(change.last_confirmed->payload));
+    }
 }
 
 Instant LoopController::next_wakeup() const {

@@ -36,6 +36,7 @@ private:
     };
 
     void on_reading(const punctual::Reading& reading) override;
+    void on_charge(const punctual::ChargeChange& change) override;
     void on_directory(const punctual::Directory& directory) override;
     void command(Loop& loop, punctual::Instant now);
 

@@ -26,6 +26,9 @@ public:
         return output_ = std::clamp(output_ + gain * step, 0.0, 100.0);
     }
 
+    /// The next output is a step from this one.
+    void continue_from(double position) { output_ = position; }
+
     /// After a gap in the measurements, whose jump says nothing of the trend.
     void forget_trend() {
         last_pressure_.reset();

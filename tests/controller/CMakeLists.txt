@@ -1,2 +1,2 @@
-punctual_tests(controller punctual_controller punctual_mesh)
+punctual_tests(controller punctual_controller punctual_gateway)
 punctual_python_tests(controller)

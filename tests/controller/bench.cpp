@@ -46,9 +46,11 @@ Seat::Seat(Bench& bench, const ControllerConfig& config)
 }
 
 void Seat::send(LinkId link, ByteView message) {
-    const auto deliver = [this, link, decoded = decode_message<wire::ToGateway>(message).value()] {
-        bench_.on_message(*this, link, decoded);
-    };
+    const wire::ToGateway decoded = decode_message<wire::ToGateway>(message).value();
+    if (const auto* news = std::get_if<wire::Interests>(&decoded);
+        news != nullptr && is_holding(news->interests[0].stance))
+        held_term = news->interests[0].term;
+    const auto deliver = [this, link, decoded] { bench_.on_message(*this, link, decoded); };
     const Duration lag = bench_.gateways[number(link)].lag_to + own_lag;
     lag > 0us ? bench_.after(lag, deliver) : deliver();
 }
@@ -74,6 +76,11 @@ std::vector<Serial> Seat::serials() const {
 Bench::Bench() {
     gateways[0].route_cost = 10ms;
     gateways[1].route_cost = 20ms;
+    for (std::uint16_t i = 0; i < gateway_count; ++i) {
+        books_.emplace_back([this, i](LinkId seat, const wire::Owners& news) {
+            seats_[number(seat)].untold_[LinkId{i}].push_back(news);
+        });
+    }
     pulse();
 }
 
@@ -85,6 +92,39 @@ Seat& Bench::add(const std::vector<FlowId>& flows, ControllerConfig config) {
         seat.controller.on_link_up(now, LinkId{i}, {.gateway = Address{i}});
     for (const FlowId flow : flows) seat.controller.open(flow);
     return seat;
+}
+
+void Bench::kill(Seat& seat) {
+    seat.running = false;
+    for (std::uint16_t i = 0; i < gateway_count; ++i) {
+        books_[i].on_link_down(link_of(seat));
+        count_votes(LinkId{i});
+    }
+}
+
+LinkId Bench::link_of(const Seat& seat) const {
+    const auto found = std::ranges::find_if(seats_, [&](const Seat& each) { return &each == &seat; });
+    return static_cast<LinkId>(found - seats_.begin());
+}
+
+void Bench::count_votes(LinkId gateway) {
+    const FakeGateway& fake = gateways[number(gateway)];
+    OwnerBook& book = books_[number(gateway)];
+    if (!fake.running) return;
+    book.advance(now, fake.custody.whole);
+    if (book.next_wakeup() < now + beat_period)
+        after(book.next_wakeup() - now,
+              [this, gateway] { books_[number(gateway)].next_wakeup() <= now ? count_votes(gateway) : void(); });
+    if (book.take_unsaved()) {
+        after(fake.sync_time, [this, &book, gateway] {
+            book.on_saved();
+            count_votes(gateway);
+        });
+    }
+    for (Seat& seat : seats_) {
+        if (seat.deaf_to.contains(gateway)) continue;
+        for (const wire::Owners& news : std::exchange(seat.untold_[gateway], {})) post(seat, gateway, news);
+    }
 }
 
 void Bench::run_for(Duration duration) {
@@ -180,7 +220,17 @@ void Bench::admit(Seat& seat, FlowId flow) {
 
 void Bench::on_message(Seat& from, LinkId link, const wire::ToGateway& message) {
     FakeGateway& gateway = gateways[number(link)];
+    if (std::holds_alternative<wire::Hello>(message) || std::holds_alternative<wire::Interests>(message))
+        from.unheard_[link].push_back(message);
     if (!gateway.running || from.unheard_by.contains(link)) return;
+    OwnerBook& book = books_[number(link)];
+    for (const wire::ToGateway& held : std::exchange(from.unheard_[link], {})) {
+        if (const auto* news = std::get_if<wire::Interests>(&held)) {
+            book.on_interests(link_of(from), *news);
+        } else if (const auto& hello = std::get<wire::Hello>(held); !hello.observer) {
+            book.on_hello(now, link_of(from), hello.controller);
+        }
+    }
     const auto pass_on = [&](const wire::ToController& relayed) {
         for (Seat& seat : seats_) {
             if (&seat != &from && passes_claims) post(seat, link, relayed);
@@ -200,11 +250,11 @@ void Bench::on_message(Seat& from, LinkId link, const wire::ToGateway& message) 
         gateway.told_withheld = true;
     } else if (const auto* beat = std::get_if<ClockBeat>(&message)) {
         from.echoes_[link] = {beat->sent_at, now};
+        if (beat->echo && beat->echo->sent_at > now - 1s) book.on_heard(now, link_of(from));
     } else if (const auto* sent = std::get_if<wire::Command>(&message)) {
         sent->payload.size() == opening_bytes ? on_opening(gateway, *sent) : on_command(gateway, *sent);
     } else if (const auto* claims = std::get_if<wire::Claims>(&message)) {
         pass_on(*claims);
-        if (!claims->bids.empty()) post(from, link, wire::ClaimsEcho{claims->number});
     } else if (const auto* saved = std::get_if<wire::Checkpoints>(&message)) {
         for (const wire::Checkpoint& checkpoint : saved->checkpoints) {
             if (checkpoint.next_serial >= checkpoints[checkpoint.flow].next_serial)
@@ -221,12 +271,13 @@ void Bench::on_message(Seat& from, LinkId link, const wire::ToGateway& message) 
         directory = update->directory;
         tell(*update);
     }
+    count_votes(link);
 }
 
 void Bench::on_command(FakeGateway& gateway, const wire::Command& command) {
     gateway.commands.push_back(command);
     const std::optional<Duration> delay = receipt_delay();
-    if (!valve_alive || gateway.loses_commands || !delay || !may_follow(next_serial[valve], command.serial)) return;
+    if (!valve_alive || gateway.loses_commands || !delay || command.serial < next_serial[valve]) return;
     next_serial[valve] = command.serial + 1;
     after(*delay, [this, receipt = Arrival{valve, command.serial, command.payload, now + command_delay,
                                            receipt_uncertainty}] { tell(wire::Evidence{.arrivals = {receipt}}); });
@@ -236,7 +287,7 @@ void Bench::on_opening(FakeGateway& gateway, const wire::Command& opening) {
     gateway.openings.push_back(opening);
     if (!valve_alive || gateway.loses_commands) return;
     Serial& next = next_serial[valve];
-    if (may_follow(next, opening.serial)) next = opening.serial + 1;
+    next = std::max(next, opening.serial + 1);
     if (term_of(next) != term_of(opening.serial)) return;
     after(30ms,
           [this, answer = Proof{.flow = valve, .next_serial = next, .sent_after = now, .verdict = opening_answered}] {
@@ -248,6 +299,7 @@ void Bench::pulse() {
     const bool whole_second = pulses_++ % 10 == 1;
     for (std::uint16_t i = 0; i < gateway_count; ++i) {
         const FakeGateway& gateway = gateways[i];
+        count_votes(LinkId{i});
         for (Seat& seat : seats_) {
             const auto echo = seat.echoes_.find(LinkId{i});
             if (!gateway.running || echo == seat.echoes_.end()) continue;

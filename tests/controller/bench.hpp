@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "punctual/controller/controller.hpp"
+#include "punctual/gateway/owner_book.hpp"
 
 // Controllers, and three fake gateways with wires that take no time. All share one clock.
 namespace punctual::controller_test {
@@ -45,6 +46,7 @@ public:
     std::set<LinkId> unheard_by;  ///< These gateways get nothing from it.
     std::set<LinkId> deaf_to;
     Duration own_lag{};  ///< Of all that it sends.
+    Term held_term = 0;  ///< The last that it has told the gateways that it holds.
     std::vector<Reading> readings;
     std::vector<FlowStatus> statuses;
     std::vector<CommandResult> results;
@@ -56,6 +58,9 @@ private:
     Bench& bench_;
     std::deque<std::pair<LinkId, Buffer>> inbox_;
     std::map<LinkId, ClockBeat::Echo> echoes_;
+    /// A link that is cut loses most messages here, but only holds back those on valves' owners, which are changes.
+    std::map<LinkId, std::vector<wire::ToGateway>> unheard_;
+    std::map<LinkId, std::vector<wire::Owners>> untold_;
 };
 
 struct FakeGateway {
@@ -63,7 +68,8 @@ struct FakeGateway {
     bool ready = true;
     bool gives_date = true;
     bool loses_commands = false;
-    Duration lag_to{};  ///< Of all that controllers send it.
+    Duration sync_time{};  ///< Of its votes.
+    Duration lag_to{};     ///< Of all that controllers send it.
     std::optional<Duration> route_cost;
     std::optional<Duration> route_bound;
     std::vector<wire::Command> commands;
@@ -87,6 +93,8 @@ public:
 
     /// Opens the flows.
     Seat& add(const std::vector<FlowId>& flows, ControllerConfig config = {});
+    /// Its links close, which a pause does not do.
+    void kill(Seat& seat);
     void run_for(Duration duration);
     void after(Duration delay, std::function<void()> action) { agenda_.emplace(now + delay, std::move(action)); }
     /// Runs for `count` periods, with the action at the start of each.
@@ -123,11 +131,14 @@ private:
     void on_message(Seat& from, LinkId link, const wire::ToGateway& message);
     void on_command(FakeGateway& gateway, const wire::Command& command);
     void on_opening(FakeGateway& gateway, const wire::Command& opening);
+    [[nodiscard]] LinkId link_of(const Seat& seat) const;
+    void count_votes(LinkId gateway);
     void post(Seat& to, LinkId link, const wire::ToController& message);
     void pulse();
     void step_controllers();
 
     std::deque<Seat> seats_;
+    std::deque<OwnerBook> books_;  ///< The gateways' own, each of which knows a seat by its place.
     std::multimap<Instant, std::function<void()>> agenda_;
     int pulses_ = 0;
     std::map<FlowId, Instant> sampled_;

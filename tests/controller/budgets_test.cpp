@@ -66,8 +66,9 @@ TEST_F(Budgets, CommandsSentWithoutAMajorityDoNotAgeAnothersEscrow) {
     admit(other, valve);
     Seat& cut_off = add({valve}, {.role = ControllerRole::standby});
     commands(other, 12, 250ms);
-    cut_off.deaf_to = cut_off.unheard_by = {LinkId{1}, LinkId{2}};
     other.running = false;
+    while (!cut_off.controller.status(valve).in_charge) run_for(1ms);
+    cut_off.deaf_to = cut_off.unheard_by = {LinkId{1}, LinkId{2}};
     commands(cut_off, 2100);
     ASSERT_TRUE(cut_off.controller.status(valve).in_charge);
     cut_off.deaf_to = cut_off.unheard_by = {};
@@ -582,8 +583,9 @@ TEST_F(Budgets, AnAlarmThatBeginsAsItsControllerIsCutOffStaysWithinTheCharge) {
 }
 
 TEST_F(Budgets, AControllerWithAMinorityOfTheGatewaysCommandsButPromisesNothing) {
-    gateways[1].running = gateways[2].running = false;
     Seat& seat = add({pressure, valve});
+    while (!seat.controller.status(valve).in_charge) run_for(1ms);
+    gateways[1].running = gateways[2].running = false;
     repeat(200, 250ms, [&](int) {
         sample(pressure);
         command(seat);

@@ -54,52 +54,62 @@ TEST(Listeners, OneThatThrowsCostsNobodyANotice) {
     EXPECT_EQ(second_told, 3);
 }
 
-/// A standby whose primary has died, as has a rival in the middle of its bid. Its driver has moved the clock past the
-/// takeover, and has told it nothing yet.
+/// A standby that retries each command at once, so that a result is waiting to be told when it takes the valve over.
 struct UntoldTakeover : testing::Test, Bench, ControlListener {
-    UntoldTakeover() {
+    void take_over() {
         run_for(3s);
         standby.controller.subscribe(*this);
-        primary.running = false;
-        run_for(300ms);
-        tell(wire::Claims{.instance = 99, .number = 1, .bids = {valve}});
-        run_for(550ms);
-        now += 100ms;
-        standby.controller.advance(now);
+        gateways[0].openings.clear();
+        kill(primary);
+        send();
+        run_for(100ms);
     }
 
+    void on_command_result(const CommandResult& /*result*/) override {
+        if (is_told) return;
+        // The opening has gone out as it took the valve.
+        gateways[0].openings.empty() ? send() : when_untold();
+    }
     void on_charge(FlowId /*flow*/, bool in_charge) override {
-        if (in_charge) when_told();
+        is_told = in_charge;
+        when_told();
     }
     void send() { standby.controller.send(valve, payload_of(0), now); }
 
     Seat& primary = add({valve});
     Seat& standby = add({valve}, {.role = ControllerRole::standby});
+    bool is_told = false;
+    std::function<void()> when_untold;
     std::function<void()> when_told = [] {};
 };
 
 TEST_F(UntoldTakeover, NoCommandGoesOutBeforeOnCharge) {
-    EXPECT_FALSE(standby.controller.status(valve).in_charge);
-    send();
-    EXPECT_TRUE(gateways[0].commands.empty());
-
-    when_told = [this] {
+    int steps = 0;
+    when_untold = [&] {
+        EXPECT_FALSE(standby.controller.status(valve).in_charge);
+        send();
+        EXPECT_TRUE(gateways[0].commands.empty());
+        ++steps;
+    };
+    when_told = [&] {
         EXPECT_TRUE(standby.controller.status(valve).in_charge);
         send();
+        EXPECT_EQ(gateways[0].commands.size(), 1);
+        ++steps;
     };
-    standby.controller.on_wakeup(now);
-    EXPECT_EQ(gateways[0].commands.size(), 1);
-    run_for(100ms);
-
-    ASSERT_EQ(standby.results.size(), 2);
-    EXPECT_EQ(standby.results[0].outcome, CommandOutcome::not_sent);
-    EXPECT_EQ(standby.results[1].outcome, CommandOutcome::confirmed);
+    take_over();
+    EXPECT_EQ(steps, 2);
+    EXPECT_EQ(standby.results.rbegin()[1].outcome, CommandOutcome::not_sent);
+    EXPECT_EQ(standby.results.back().outcome, CommandOutcome::confirmed);
 }
 
 TEST_F(UntoldTakeover, AnApplicationThatOpensTheVacantValveMaySendAtOnce) {
-    EXPECT_TRUE(standby.controller.status(valve).vacant);
-    standby.controller.open(valve);
-    send();
+    when_untold = [this] {
+        EXPECT_TRUE(standby.controller.status(valve).vacant);
+        standby.controller.open(valve);
+        send();
+    };
+    take_over();
     EXPECT_EQ(gateways[0].commands.size(), 1);
 }
 
@@ -111,6 +121,7 @@ TEST(Listeners, ACommandMayFollowATakeOverBeforeAnyIsCalled) {
 
     standby.controller.take_over(valve);
     standby.controller.send(valve, payload_of(0), bench.now);
+    bench.run_for(1ms);
 
     EXPECT_EQ(bench.gateways[0].commands.size(), 1);
 }

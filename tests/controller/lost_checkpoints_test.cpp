@@ -21,8 +21,9 @@ struct LostCheckpoints : testing::Test, Bench {
         for (FakeGateway& gateway : gateways) gateway.custody.loss = {1, 2};
         tell(gateways[0].custody);
     }
-    static void expect_spent(const Seat& seat, const std::string& why) {
-        for (const FlowId flow : {pressure, valve}) {
+    static void expect_spent(const Seat& seat, const std::string& why,
+                             const std::vector<FlowId>& flows = {pressure, valve}) {
+        for (const FlowId flow : flows) {
             const FlowStatus status = seat.controller.status(flow);
             EXPECT_EQ(status.cause, Cause::budget_spent);
             EXPECT_EQ(status.budget_left, 0);
@@ -86,12 +87,14 @@ TEST_F(LostCheckpoints, ThatMayBeOnAGatewayThatIsAwaySpendTheBudgetUntilItIsBack
     gateways[2].running = false;
     Seat& seat = add({pressure, valve});
     run(seat, 500);
-    expect_spent(seat, "bring back GW-3");
+    expect_spent(seat, "bring back GW-3", {pressure});
+    EXPECT_THAT(seat.controller.status(valve).reason, HasSubstr("to grant PV-1 to a controller: bring back GW-3"));
     EXPECT_TRUE(checkpoints.empty()) << "they would take the place of that gateway's";
     gateways[2].running = true;
     seat.controller.on_link_up(now, LinkId{2}, {.gateway = Address{2}});
     run(seat, 20);
-    expect_admitted(seat);
+    EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+    admit(seat, valve);
     EXPECT_EQ(seat.controller.status(valve).budget_left, 20);
 }
 
@@ -105,9 +108,11 @@ TEST_F(LostCheckpoints, AreUnreadAgainIfANewMachineTakesItsWordBack) {
 }
 
 TEST_F(LostCheckpoints, ThatAreOnAGatewayThatStaysAwayAgeOut) {
-    gateways[0].custody.whole = false;
     gateways[2].running = false;
     Seat& seat = add({pressure, valve});
+    run_for(200ms);
+    // The gateways' votes stand, since only a controller that has the valve sends it commands.
+    tell(wire::Custody{.whole = false});
     run(seat, 1990);
     expect_spent(seat, "bring back GW-3");
     run(seat, 100);

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/bench.hpp"
+#include "punctual/core/random.hpp"
 #include "punctual/core/term.hpp"
 
 namespace punctual::controller_test {
@@ -69,67 +70,126 @@ TEST_F(SplitControllers, OneWithNoMajorityAndNoWayDoesNotOustTheOtherAsTheSplitH
     EXPECT_TRUE(in_charge(primary));
 }
 
-struct Gains final : ControlListener {
-    void on_charge(FlowId /*flow*/, bool in_charge) override { count += in_charge ? 1 : 0; }
-    int count = 0;
-};
+TEST_F(SplitControllers, OneWithAWayButNoMajorityTakesNothingEvenIfItInsists) {
+    Seat& primary = add({valve});
+    Seat& standby = add({valve}, as_standby);
+    commands(primary, 5s);
+    cut(primary, {LinkId{0}});
+    cut(standby, {LinkId{1}, LinkId{2}});
+    run_for(3s);
+    standby.controller.take_over(valve);
+    repeat(20, 250ms, [&](int) { EXPECT_FALSE(in_charge(standby)); });
+    cut(primary, {});
+    cut(standby, {});
+    commands(primary, 5s);
+    EXPECT_EQ(primary.results.back().outcome, CommandOutcome::confirmed);
+}
 
-/// One took the valve with a majority but no way to it. Then the other took it beyond the split, and moved it.
-struct CrossedTakeovers : SplitControllers {
+TEST_F(SplitControllers, OneWithAMajorityButNoWayLeavesTheValveToAHolderThatMayHaveOne) {
+    Seat& primary = add({valve});
+    Seat& standby = add({valve}, as_standby);
+    commands(primary, 5s);
+    cut(primary, {LinkId{1}, LinkId{2}});
+    cut(standby, {LinkId{0}});
+    commands(primary, 45s);
+    EXPECT_THAT(standby.controller.status(valve).reason, testing::HasSubstr("does not take it: bring back GW-1"));
+    cut(primary, {});
+    cut(standby, {});
+    commands(primary, 5s);
+    EXPECT_TRUE(in_charge(primary));
+    EXPECT_EQ(term_of(next_serial[valve]), 1);
+}
+
+/// The primary keeps only the gateway whose way works, and the standby is granted the valve by the other two.
+struct GrantedUnheard : SplitControllers {
     void SetUp() override {
-        commands(first, 5s);
-        first.running = false;
-        cut(earlier, {LinkId{0}});
-        cut(later, {LinkId{1}, LinkId{2}});
+        gateways[1].route_cost = 20ms;
+        gateways[1].loses_commands = true;
+        commands(primary, 5s);
+        cut(primary, {LinkId{1}, LinkId{2}});
+        cut(standby, {LinkId{0}});
         heard_only_by = LinkId{0};
-        run_for(4s);
-        ASSERT_TRUE(in_charge(earlier));
-        later.controller.open(valve);
-        commands(later, 3s);
-        ASSERT_EQ(later.results.back().outcome, CommandOutcome::confirmed);
-        earlier.controller.subscribe(gains);
-        laters_term = term_of(next_serial[valve]);
+        commands(primary, 4s);
+        ASSERT_TRUE(in_charge(standby));
     }
-    /// The later controller may open the valve in a new round. Its rank, which comes from its instance, is the same.
-    bool valve_went_back() {
-        return gains.count == 0 && (term_of(next_serial[valve]) - laters_term) % (Serial{1} << rank_bits) != 0;
+    void heal() {
+        cut(primary, {});
+        cut(standby, {});
     }
 
-    Gains gains;
-    Seat& first = add({valve});
-    Seat& earlier = add({valve}, as_standby);
-    Seat& later = add({});
-    Serial laters_term = 0;
+    Seat& primary = add({valve});
+    Seat& standby = add({valve}, as_standby);
 };
 
-TEST_F(CrossedTakeovers, TheEarlierDoesNotMoveTheValveWithoutTakingItAgain) {
-    cut(earlier, {});
-    cut(later, {});
-    // The way down is known before the valve is next heard.
-    after(350ms, [this] { tell(wire::Evidence{.routes = {{valve, PathReport{.hops = 1}, 10ms}}}); });
-    valve_alive = false;
-    after(300ms, [this] { valve_alive = true; });
-    repeat(80, 50ms, [&](int) {
-        command(earlier);
-        EXPECT_FALSE(valve_went_back());
-    });
-    EXPECT_NE(in_charge(earlier), in_charge(later));
+TEST_F(GrantedUnheard, TheHolderGoesOnUntilTheValveHasSeenTheLaterTerm) {
+    EXPECT_THAT(primary.results.back().outcome, CommandOutcome::confirmed);
+    gateways[1].loses_commands = false;
+    commands(standby, 3s);
+    EXPECT_FALSE(in_charge(primary));
 }
 
-TEST_F(CrossedTakeovers, NorIfTheValveCrossesTheStandingSplitUnheard) {
-    gateways[1].route_cost = 10ms;
-    commands(earlier, 2s);
-    EXPECT_FALSE(valve_went_back());
+TEST_F(GrantedUnheard, TheHolderGivesWayAsTheSplitHeals) {
+    heal();
+    commands(standby, 3s);
+    EXPECT_FALSE(in_charge(primary));
+    EXPECT_EQ(standby.results.back().outcome, CommandOutcome::confirmed);
 }
 
-TEST_F(CrossedTakeovers, TheLaterLosesNoCommandAsTheSplitHeals) {
-    cut(earlier, {});
-    cut(later, {});
-    later.results.clear();
-    commands(later, 6s);
-    EXPECT_THAT(later.results, testing::Each(testing::Field(&CommandResult::outcome, CommandOutcome::confirmed)));
-    EXPECT_FALSE(in_charge(earlier));
-    EXPECT_EQ(term_of(checkpoints[valve].next_serial), term_of(next_serial[valve]));
+TEST_F(GrantedUnheard, TheHolderTakesANewTermIfTheOtherHasGoneUnused) {
+    const Term before = term_of(next_serial[valve]);
+    kill(standby);
+    heal();
+    commands(primary, 3s);
+    EXPECT_EQ(primary.results.back().outcome, CommandOutcome::confirmed);
+    EXPECT_EQ(term_of(next_serial[valve]), before + 2);
+}
+
+TEST_F(GrantedUnheard, AValveThatIsOpenedAgainGetsATermAboveTheUnheardOne) {
+    const Term unheard = term_of(next_serial[valve]) + 1;
+    primary.controller.close(valve);
+    // The standby goes on believing that it has the valve, and the primary gets a majority.
+    cut(standby, {LinkId{0}, LinkId{1}});
+    run_for(1s);
+    passes_claims = false;
+    cut(primary, {LinkId{2}});
+    primary.controller.open(valve);
+    commands(primary, 3s);
+    ASSERT_EQ(primary.results.back().outcome, CommandOutcome::confirmed);
+    EXPECT_GT(term_of(next_serial[valve]), unheard);
+}
+
+/// Controllers restart, pause, close and take over at random, and each reaches whichever gateways.
+TEST_F(SplitControllers, NoTermIsGrantedTwiceAndALaterGrantHasAHigherOne) {
+    gateways[1].route_cost = gateways[2].route_cost = 10ms;
+    wire_lag = 3ms;
+    Random random(1);
+    std::array seats{&add({valve}), &add({valve}), &add({valve}, as_standby)};
+    std::map<const Seat*, bool> had_it;
+    std::pair<Term, Seat*> last{};
+    int grants = 0;
+    for (int step = 0; step < 60'000; ++step) {
+        Seat*& seat = seats.at(random.below(seats.size()));
+        if (seat->running) seat->controller.on_wakeup(now);
+        if (random.chance(0.002)) {
+            kill(*std::exchange(seat, &add({valve})));
+        } else if (random.chance(seat->running ? 0.002 : 0.02)) {
+            seat->running = !seat->running;
+        } else if (random.chance(0.01)) {
+            cut(*seat, {LinkId{random.below(6)}, LinkId{random.below(6)}});
+            gateways[random.below(gateway_count)].sync_time = random.between(0ms, 100ms);
+        } else if (seat->running && random.chance(0.01)) {
+            random.chance(0.3) ? seat->controller.close(valve) : seat->controller.open(valve);
+            if (random.chance(0.5)) seat->controller.take_over(valve);
+        }
+        run_for(5ms);
+        for (Seat* each : seats) {
+            if (!each->running || std::exchange(had_it[each], in_charge(*each)) || !in_charge(*each)) continue;
+            ASSERT_TRUE(each->held_term > last.first || std::pair(each->held_term, each) == last) << step;
+            last = {each->held_term, each};
+            ++grants;
+        }
+    }
+    EXPECT_GT(grants, 100);
 }
 
 }  // namespace

@@ -212,6 +212,8 @@ TEST_F(Valve, TheValveFencesAControllerThatCannotHearItsRival) {
     Seat& standby = add({valve}, {.role = ControllerRole::standby});
     both_command(standby, 20);
     passes_claims = false;
+    primary.deaf_to = primary.unheard_by = {LinkId{1}, LinkId{2}};
+    standby.deaf_to = standby.unheard_by = {LinkId{0}};
     both_command(standby, 8);
     primary.results.clear();
     both_command(standby, 100);
@@ -236,6 +238,7 @@ TEST_F(Valve, AControllerThatWakesListensForARivalBeforeItCommands) {
 TEST_F(Valve, ACheckpointOfALaterTermEndsAControllersOwn) {
     command(primary);
     const Serial later = 4 * gateways[0].commands.back().serial;
+    for (FakeGateway& gateway : gateways) gateway.sync_time = 10ms;
     tell(wire::Checkpoints{{{valve, later}}});
     run_for(1ms);
     EXPECT_FALSE(in_charge(primary));

@@ -21,9 +21,7 @@ struct BareCounter final : BootCounter {
     bool fails = false;
 };
 
-constexpr Serial of_term(Serial round, Serial count, Serial rank = 0) {
-    return first_serial_of(round << rank_bits | rank) + count;
-}
+constexpr Serial of_term(Term term, Serial count) { return first_serial_of(term) + count; }
 
 class LostFence : public testing::Test, protected Rig {
 protected:
@@ -52,7 +50,7 @@ protected:
 };
 
 TEST_F(LostFence, AValveWhoseBootCounterKeepsNoneOfItsOwnRefusesAReplacedControllerAfterARestart) {
-    constexpr Serial replaced = 0xf'fffe;
+    constexpr Term replaced = last_term - 1;
     device_counter = &bare;
     open(valve_flow);
     restart();
@@ -73,7 +71,7 @@ TEST_F(LostFence, ACountThatLeavesNoRoomForATermKeepsEveryNewControllerOut) {
     EXPECT_EQ(bare.count(), (1 << 30) + 1);
 }
 
-TEST_F(LostFence, AValveWithAnEmptyOrOldFlashGoesOnOnlyWithAControllerThatHearsEveryGateway) {
+TEST_F(LostFence, AValveWithAnEmptyOrOldFlashGoesOnOnlyWithAControllerThatHasAMajority) {
     open(valve_flow);
     restart();
     ASSERT_TRUE(obeys(of_term(1, 0), false));
@@ -90,7 +88,7 @@ TEST_F(LostFence, AValveWithAnEmptyOrOldFlashGoesOnOnlyWithAControllerThatHearsE
     }
 }
 
-TEST_F(LostFence, AValveThatRestartsEndsTheTermOfAControllerThatIsCutOffAndObeysItsNext) {
+TEST_F(LostFence, AValveThatRestartsObeysItsControllerAgainOnceThatHasAMajority) {
     open(valve_flow);
     for (BootCounter* counter : std::array<BootCounter*, 2>{&device_flash, &bare}) {
         device_counter = counter;
@@ -99,33 +97,36 @@ TEST_F(LostFence, AValveThatRestartsEndsTheTermOfAControllerThatIsCutOffAndObeys
         restart();
         EXPECT_FALSE(obeys(of_term(1, 1), true));
         EXPECT_FALSE(obeys(of_term(2, 1), true));
-        EXPECT_EQ(gateway.proofs.back().next_serial, of_term(2, 0, 1));
-        EXPECT_TRUE(obeys(of_term(3, 0), false));  // A term's first command is never marked.
-        EXPECT_TRUE(obeys(of_term(3, 1), true));
+        EXPECT_TRUE(obeys(of_term(2, 2), false));
+        EXPECT_TRUE(obeys(of_term(2, 3), true));
     }
 }
 
-using RivalTerms = LostFence;
-
-TEST_F(RivalTerms, AValveObeysOnlyTheFirstOfARoundThatReachesIt) {
+// Earlier releases numbered a command with a round of 20 bits, a rank of 16 and a count of 28.
+TEST_F(LostFence, AValveWithTheFenceOfAnEarlierReleaseObeysTheFirstNewTermAndNoOldOne) {
+    constexpr Serial old = (Serial{37} << 16 | 0x7abc) << 28;
     open(valve_flow);
-    restart();
-    root->send_command(now, valve_flow.id, of_term(1, 0, 5), numbered(0), now + valve_flow.deadline, {});
-    run_for(valve_flow.period);
-    ASSERT_EQ(commands.size(), 1);
-    EXPECT_FALSE(obeys(of_term(1, 0, 9), false));
-    EXPECT_TRUE(obeys(of_term(1, 1, 5), false));
-    EXPECT_TRUE(obeys(of_term(2, 0), false));
+    for (BootCounter* counter : std::array<BootCounter*, 2>{&device_flash, &bare}) {
+        device_counter = counter;
+        restart();
+        ASSERT_TRUE(obeys(old, false));
+        restart();
+        EXPECT_TRUE(obeys(of_term(term_of(old) + 1, 0), false));
+        EXPECT_FALSE(obeys(old + 1, false));
+    }
 }
 
-// A controller of 0.3.0 takes a valve again only once that has shown a serial above its own.
-TEST_F(RivalTerms, AValveWhoseControllerIsSilentEndsTheTermThatItRefuses) {
+using Takeover = LostFence;
+
+TEST_F(Takeover, LosesNoReceiptThatWasOnItsWay) {
     open(valve_flow);
     restart();
-    ASSERT_TRUE(obeys(of_term(1, 0, 5), false));
-    run_for(default_watchdog(valve_flow));
-    EXPECT_FALSE(obeys(of_term(1, 0, 9), false));
-    EXPECT_EQ(gateway.proofs.back().next_serial, of_term(1, 0, 10));
+    ASSERT_TRUE(obeys(of_term(1, 0), false));
+    gateway.arrivals.clear();
+    for (const Serial serial : {of_term(1, 1), of_term(2, 0)})
+        root->send_command(now, valve_flow.id, serial, numbered(serial), now + valve_flow.deadline, {});
+    run_for(1s);
+    EXPECT_THAT(gateway.arrivals, testing::Contains(testing::Field(&Arrival::serial, of_term(1, 1))));
 }
 
 using SwappedFlows = LostFence;

@@ -27,8 +27,8 @@ protected:
         run_for(flow.deadline);
     }
 
-    static constexpr Serial earlier = first_serial_of(Serial{1} << rank_bits);
-    static constexpr Serial later = first_serial_of(Serial{2} << rank_bits);
+    static constexpr Serial earlier = first_serial_of(1);
+    static constexpr Serial later = first_serial_of(2);
     FlowSpec flow = valve_flow;
 
 private:

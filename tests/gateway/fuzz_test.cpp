@@ -36,11 +36,13 @@ std::vector<Piece> sound_pieces() {
     add(Victim::from_client,
         std::initializer_list<wire::ToGateway>{
             wire::Hello{}, ClockBeat{{}, {{}}}, wire::Command{valve, 1, {1, 2, 3, 4}}, wire::Claims{"a", {{}}},
-            wire::Checkpoints{{{sensor, 1, {2}}}}, wire::Notes{1, {{valve, wire::RowKind::status, 1, at}}},
+            wire::Interests{{{valve, wire::Stance::ousts, 3}}}, wire::Checkpoints{{{sensor, 1, {2}}}},
+            wire::Notes{1, {{valve, wire::RowKind::status, 1, at}}},
             wire::HistoryRequest{2, sensor, wire::RowKind::arrival, {}, at + 1h, 0, 2}, update});
-    add(Victim::to_controller, std::initializer_list<wire::ToController>{
-                                   wire::Pulse{}, wire::Evidence{{{}}, {{{}, 1, {}, PathReport{}}}, {{}}},
-                                   wire::HistoryReply{1, {{}}}, wire::Fences{{{valve, 1}}}, update});
+    add(Victim::to_controller,
+        std::initializer_list<wire::ToController>{
+            wire::Pulse{}, wire::Evidence{{{}}, {{{}, 1, {}, PathReport{}}}, {{}}}, wire::HistoryReply{1, {{}}},
+            wire::Fences{{{valve, 1}}}, wire::Owners{{{{valve, wire::Stance::holds, 3}, 7}}, true}, update});
     return pieces;
 }
 

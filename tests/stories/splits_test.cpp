@@ -1,4 +1,7 @@
 // Splits of the wired network in which both sides have a controller.
+#include <bit>
+
+#include "punctual/core/instrument.hpp"
 #include "stories/story.hpp"
 #include "support/known_issue.hpp"
 #include "support/seed_gates.hpp"
@@ -24,6 +27,9 @@ protected:
         for (const std::size_t index : simulation.gateways())
             sides[&simulation.gateway(index).port()] = index < majority ? 0 : 1;
         return simulation.network().partition(sides);
+    }
+    void give_the_standby(FlowId valve) {
+        run().standby().act([valve](ControlPort& port) { port.take_over(valve); });
     }
     /// The longest time since then in which no message was sent that arrived.
     Duration longest_gap(FlowId flow, Duration since) {
@@ -57,7 +63,7 @@ TEST_F(Splits, AValveThatKeepsItsControllerLosesNoCommandsAsOneHeals) {
     // The odd length moves each heal against the plant's timers.
     const auto start = [](int turn) -> Duration { return 20s + turn * 16'037ms; };
     for (int turn = 0; turn < turns; ++turn) {
-        trial.mishaps.push_back({Mishap::Kind::standby_off, start(turn), 1500ms});
+        trial.mishaps.push_back({Mishap::Kind::controller_off, start(turn), 1500ms});
         trial.mishaps.push_back({Mishap::Kind::controller_off, start(turn) + 6s, 100ms});
     }
     sim::Simulation& simulation = begin(start(turns) + 5s);
@@ -84,6 +90,8 @@ TEST_F(Splits, NorAsALongOneHeals) {
     const auto start = [](int turn) -> Duration { return 20s + turn * 35'037ms; };
     sim::Simulation& simulation = begin(start(turns));
     for (int turn = 0; turn < turns; ++turn) {
+        run_until(start(turn) - 2s);
+        give_the_standby(valves[1]);
         run_until(start(turn));
         const std::size_t partition = split();
         run_until(start(turn) + 20s);
@@ -95,23 +103,26 @@ TEST_F(Splits, NorAsALongOneHeals) {
 }
 
 // `end` checks that the valve obeys no tenure again once it has obeyed a later one.
-TEST_F(Splits, AValveThatHasLostItsFenceObeysTheEarlierControllerOnlyOnceThatHasTakenItAgain) {
+TEST_F(Splits, AValveThatHasLostItsFenceDoesNotObeyAnEarlierControllerThatHasNoMajority) {
     gateways_apart(2);
     const FlowId valve = flow(1, 0, command);
     happens(1ms, 30s, event::Obstruct{{3, 4}, 120});
     happens(30s, 60s, event::Obstruct{{0, 1, 2}, 120});
     happens(90s, 50s, event::Obstruct{{3, 4}, 120});
-    happens(89s, 2s, event::PowerOff{{device_of(valve)}});
+    happens(29s, 2s, event::PowerOff{{device_of(valve)}});
     sim::Simulation& simulation = begin(153s);
-    run_until(25s);
+    run_until(19s);
+    give_the_standby(valve);
+    run_until(24s);
     const std::size_t partition = split();
-    run_until(90s);
+    run_until(30s);
     simulation.station(device_of(valve)).boot_counter().write_fence(valve, 0);
     run_until(140s);
     simulation.network().heal(partition);
     end();
-    EXPECT_GT(arrived(valve, 20s, 30s), 0.9);
-    EXPECT_GT(arrived(valve, 80s, 88s, swarm::Party::standby), 0.9);
+    EXPECT_GT(arrived(valve, 20s, 24s, swarm::Party::standby), 0.9);
+    EXPECT_GT(arrived(valve, 25s, 29s), 0.9);
+    EXPECT_EQ(arrived(valve, 25s, 140s, swarm::Party::standby), 0);
     EXPECT_GT(arrived(valve, 130s, 139s), 0.9);
 }
 
@@ -133,7 +144,7 @@ TEST_F(Splits, KnownIssueARestartedValveObeysAndThenLosesCommands) {
 }
 
 // It takes the gateway that has the valve's way down, so each is split off in turn.
-TEST_F(Splits, KnownIssueAStandbyThatWasSplitOffWithOneGatewayOustsThePrimaryAtTheHeal) {
+TEST_F(Splits, AStandbyThatWasSplitOffWithOneGatewayDoesNotOustThePrimaryAtTheHeal) {
     for (std::size_t index = 0; index < majority; ++index) gateway(0, 0.1 * static_cast<double>(index));
     trial.standby = true;
     const FlowId valve = flow(0.8, 0, {.direction = Direction::down, .period = 100ms, .deadline = 200ms, .q = 0.9});
@@ -153,7 +164,32 @@ TEST_F(Splits, KnownIssueAStandbyThatWasSplitOffWithOneGatewayOustsThePrimaryAtT
         ousted += was_working && !held(valve, heal, heal + 5s) ? 1 : 0;
     }
     end();
-    expect_on_some_seeds(ousted, {.seeds = 1, .most_wrong = 1}, {.right = 0, .at_worst = testing::Le(2)});
+    EXPECT_EQ(ousted, 0);
+}
+
+// Each bit of a case cuts one controller's link to one gateway, for long enough to count as for good.
+TEST_F(Splits, AValveIsSoonCommandedWhicheverWiresAreCutIfAControllerKeepsAMajority) {
+    for (std::size_t index = 0; index < majority; ++index) gateway(0, 0.1 * static_cast<double>(index));
+    trial.standby = true;
+    const FlowId valve = flow(0.8, 0, {.direction = Direction::down, .period = 250ms, .deadline = 200ms, .q = 0.5});
+    constexpr unsigned cases = 64;
+    const auto start = [](unsigned cuts) -> Duration { return cuts * 30'037ms; };
+    sim::Simulation& simulation = begin(start(cases) + 5s);
+    for (unsigned cuts = 1; cuts < cases; ++cuts) {
+        if (std::popcount(cuts % 8) > 1 && std::popcount(cuts / 8) > 1) continue;
+        run_until(start(cuts));
+        std::vector<std::size_t> partitions;
+        for (unsigned bit = 0; bit < 2 * majority; ++bit) {
+            sim::ControllerNode& controller = bit < majority ? simulation.controller() : run().standby();
+            const sim::Network::Sides ends{{&controller.port(), 0}, {&simulation.gateway(bit % majority).port(), 1}};
+            if ((cuts >> bit) % 2 == 1) partitions.push_back(simulation.network().partition(ends));
+        }
+        run_until(start(cuts) + 20s);
+        EXPECT_LT(to_seconds(longest_gap(valve, start(cuts))), to_seconds(2 * 250ms + longest_takeover))
+            << "case " << cuts;
+        for (const std::size_t partition : partitions) simulation.network().heal(partition);
+    }
+    end();
 }
 
 TEST_F(Splits, KnownIssueEachSidePlansForTheOthersDevices) {

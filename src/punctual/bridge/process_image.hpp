@@ -44,7 +44,7 @@ public:
     /// Sends all of a write's commands, or none. Their deadlines count from its reception. A write `waits` while a
     /// vacant valve is being taken, or a gateway restarts: call again until it is sent or refused.
     Dispatch command(const std::map<FlowId, Payload>& commands, const Reception& reception);
-    /// Gives up the valves that are no longer written to, or whose bids have failed, so that other controllers may have
+    /// Gives up the valves that are no longer written to, or that were not granted, so that other controllers may have
     /// them.
     void release_idle_valves();
 

@@ -9,6 +9,7 @@
 #include "punctual/cli/live_options.hpp"
 #include "punctual/cli/shared_options.hpp"
 #include "punctual/client/controller_client.hpp"
+#include "punctual/core/status_timing.hpp"
 #include "punctual/plant/words.hpp"
 #include "punctual/values/payload_format.hpp"
 
@@ -50,7 +51,7 @@ public:
         const client::Access access = plant_.access(LivePlantOptions::Use::commanding);
         require_command_right(access);
         net::Loop loop;
-        client::ControllerClient plant(loop, access, {.sends_openings = true});
+        client::ControllerClient plant(loop, access, {.prompt_receipts = true, .sends_openings = true});
         plant.connect();
         const FlowSpec flow = plant.spec(words[0]);
         // So that a mistake takes the valve from nobody.
@@ -66,7 +67,7 @@ public:
             return std::ranges::any_of(plant.directory().flows,
                                        [&](const FlowEntry& entry) { return entry.spec.id == flow.id; });
         };
-        // A takeover lapses while no gateway serves.
+        // A takeover lapses while there is no majority, or no way to the valve.
         const auto insist = [&] {
             if (take_over_ && listed()) plant.take_over(flow.id);
         };
@@ -85,9 +86,11 @@ public:
         } else {
             plant.send(flow.id, payload);
         }
-        loop.run_until([&] { return stopped || result_; }, plant.spec(words[0]).deadline + 10s);
-        // A promise that is left open costs the valve's next controller the commands that may have been in flight.
-        if (listed() && plant.status(flow.id).state == FlowState::admitted) plant.close(flow.id);
+        // The valve's controller should go on from this command, but must not wait for a receipt that is lost.
+        const auto has_ended = [&] { return stopped || result_; };
+        loop.run_until(has_ended, plant.spec(words[0]).deadline + timing::prompt_proof);
+        if (listed()) plant.close(flow.id);
+        loop.run_until(has_ended, 10s);
         plant.finish();
         // The command's row is the only record of who moved the valve, so it is worth waiting out a short break.
         if (!plant.history_kept()) plant.finish(10s);

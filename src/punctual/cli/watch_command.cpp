@@ -46,6 +46,7 @@ protected:
             }
             valves.set(commanded);
         };
+        continue_from_ = std::bind_front(&live::StandIn::continue_from, &valves);
         plant.subscribe(*this);
         open_flows_();
         // Its commands must get their rows even if nobody reads its output any more.
@@ -80,8 +81,12 @@ protected:
 
 private:
     void on_directory(const Directory& /*directory*/) override { open_flows_(); }
+    void on_charge(const ChargeChange& change) override {
+        if (change.in_charge && change.last_confirmed) continue_from_(change.flow, change.last_confirmed->payload);
+    }
 
     std::function<void()> open_flows_;
+    std::function<void(FlowId, const Payload&)> continue_from_;
     LivePlantOptions plant_;
     std::optional<double> seconds_;
     bool json_ = false;
@@ -108,7 +113,7 @@ class ControllerCommand final : public FollowCommand {
 public:
     void declare(Arguments& arguments) override {
         declare_flows(arguments);
-        arguments.flag("--standby", standby_, "Take each valve only when its controller falls silent");
+        arguments.flag("--standby", standby_, "Take each valve only when its controller stops or falls silent");
         arguments.footer(
             "It moves each valve along a slow wave, so it is for trials. A real one uses client::ControllerClient.");
     }

@@ -44,10 +44,10 @@ public:
     /// Why the gateways refuse this client: it is revoked, they have too many clients, or they speak another version.
     /// Empty while any gateway serves it.
     [[nodiscard]] std::string refusal() const;
-    /// Call this before a planned exit. Valves close, and later commands are `not_sent`. Runs the loop until gateways
-    /// have stored this controller's history, or `patience` is over. Commands in flight get half of that for a receipt.
-    /// Neither a stop of the loop nor a listener that throws cuts it short. From a listener or a timer it returns at
-    /// once, and the loop does the waiting before it stops.
+    /// Call this before a planned exit. Valves close, each as soon as a standby that waits for it has it, and later
+    /// commands are `not_sent`. Runs the loop until gateways have stored this controller's history, or `patience` is
+    /// over. Commands in flight get half of that for a receipt. Neither a stop of the loop nor a listener that throws
+    /// cuts it short. From a listener or a timer it returns at once, and the loop does the waiting before it stops.
     void finish(Duration patience = 2s);
     /// Whether every command has ended, and the gateways have stored all of this controller's history.
     [[nodiscard]] bool history_kept() const;

@@ -39,6 +39,20 @@ struct CommandResult {
     Instant ended;
 };
 
+/// A command that its valve has sent a receipt for, whichever controller issued it.
+struct ConfirmedCommand {
+    Payload payload;
+    Instant obeyed;  ///< Roughly when the valve was handed it.
+};
+
+struct ChargeChange {
+    FlowId flow{};
+    bool in_charge = false;
+    /// Go on from this, so as not to step the valve. Nothing if the valve is known to have failed safe since, or if
+    /// this controller and the gateways have all started since.
+    std::optional<ConfirmedCommand> last_confirmed;
+};
+
 /// An application's callbacks, which come one at a time. They are for open flows, and for the messages that a closed
 /// one still had under way. They may call back into the port.
 class ControlListener {
@@ -53,7 +67,9 @@ public:
     virtual void on_gateway(const GatewayStatus& /*status*/) {}
     /// Once for each command, at the latest when D + 1 s has passed, and never from inside the `send` that made it.
     virtual void on_command_result(const CommandResult& /*result*/) {}
-    /// This controller has taken a valve over, or has been fenced from it.
+    /// This controller has taken a valve over, or has lost it.
+    virtual void on_charge(const ChargeChange& change) { on_charge(change.flow, change.in_charge); }
+    /// The same, for a listener that needs no value and so does not override the first.
     virtual void on_charge(FlowId /*flow*/, bool /*in_charge*/) {}
     /// A valve has reported a fail-safe action, which is now on two disks. Once for each, and maybe long after it:
     /// `FlowStatus::fail_safe` says whether it still holds. Opening a valve tells again of one that does.

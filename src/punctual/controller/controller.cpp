@@ -106,16 +106,14 @@ void Controller::queued(FlowId flow, int readings) {
 void Controller::wind_up(Instant last_receipt) {
     logic_->around.last_receipt = std::min(logic_->around.last_receipt, last_receipt);
     logic_->around.notes.wind_up();
-    // A promise that stayed open would count each command that is turned down from now on as a miss.
-    for (control::ValveFlow* valve : logic_->flows.valves()) {
-        if (valve->claim()) valve->close();
-    }
+    for (control::ValveFlow* valve : logic_->flows.valves()) valve->wind_up();
     logic_->flows.review_all();
 }
 
 bool Controller::history_kept() const {
     return logic_->around.commands_in_flight == 0 && logic_->around.notes.idle() && logic_->checkpoints.idle() &&
-           !logic_->has_proposal();
+           !logic_->has_proposal() &&
+           std::ranges::none_of(logic_->flows.valves(), &control::ValveFlow::is_handing_over);
 }
 
 Instant Controller::now() const { return logic_->around.now; }

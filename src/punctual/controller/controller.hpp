@@ -72,7 +72,8 @@ public:
     /// So many of a flow's readings wait in that queue, and may yet miss. The budget keeps room for them, and for each
     /// further one, until this is called again. Call it regularly while readings wait, and with 0 once none does.
     void queued(FlowId flow, int readings);
-    /// Begins a planned exit. It closes the valves that it is in charge of, and sends no command ever again.
+    /// Begins a planned exit, and closes the valves that it is in charge of. One that another controller waits for is
+    /// commanded until that one has it, or for half of the time that is left.
     /// Commands that have no receipt by `last_receipt` end as `unknown`.
     void wind_up(Instant last_receipt);
     /// Whether every command has ended, and the gateways have confirmed all history. Wait for it after `wind_up`.

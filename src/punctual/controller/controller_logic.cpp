@@ -100,13 +100,14 @@ void Controller::Logic::advance(Instant now) {
     move_clock(now);
     ran_at_ = around.now;
     if (next_beat_ <= around.now) beat();
-    claims_.send_urgent();
     if (std::exchange(reviewed_takeover_, around.took_over) != around.took_over) flows.review_all();
     if (checkpoints.due() <= around.now) checkpoints.send();
+    // After the checkpoints, so that whoever takes a valve that is let go here has its last one.
+    around.owners.flush(around.gateways);
 }
 
 Instant Controller::Logic::next_wakeup() const {
-    if (!being_told_.empty() || !answers_.empty() || claims_.urgent() || reviewed_takeover_ != around.took_over)
+    if (!being_told_.empty() || !answers_.empty() || around.owners.has_news() || reviewed_takeover_ != around.took_over)
         return around.now;
     const Instant next_round = around.notices.empty() ? never : std::max(around.now, rest_until_);
     return std::min({next_round, next_beat_, next_gateway_review_, flows.next_review(), checkpoints.due()});
@@ -115,6 +116,7 @@ Instant Controller::Logic::next_wakeup() const {
 void Controller::Logic::on_link_up(LinkId link, Address gateway) {
     around.gateways.add(around.now, link, gateway, {around.config.instance, around.config.name, around.observer()});
     around.grants.on_link_up(around.gateways, link);
+    around.owners.on_link_up(around.gateways, link);
 }
 
 void Controller::Logic::on_link_down(Instant now, LinkId link) {
@@ -205,7 +207,23 @@ void Controller::Logic::handle(GatewayLink& /*from*/, const wire::Claims& claims
     claims_.on_claims(claims);
 }
 
-void Controller::Logic::handle(GatewayLink& from, const wire::ClaimsEcho& echo) { claims_.on_echo(from.gateway, echo); }
+void Controller::Logic::handle(GatewayLink& from, const wire::Owners& news) {
+    around.owners.on_owners(from.link, news);
+    for (const wire::Owner& owner : news.owners) {
+        if (control::ValveFlow* found = flows.find_valve(owner.interest.valve)) {
+            found->on_owner(owner);
+            flows.review(*found);
+        }
+    }
+}
+
+void Controller::Logic::handle(GatewayLink& from, const wire::LastReceipts& known) {
+    for (const wire::LastArrival& receipt : known.receipts) {
+        if (control::ValveFlow* found = unless_replaced(flows.find_valve(receipt.flow), from, around.roster))
+            found->on_confirmed(receipt.serial,
+                                {receipt.payload, around.now - (known.answered_at - receipt.sent_after)});
+    }
+}
 
 void Controller::Logic::handle(GatewayLink& from, const wire::Fences& heard) {
     for (const auto& [flow, watchdog, age] : heard.watchdogs) {
@@ -665,7 +683,7 @@ void Controller::Logic::finish_round() {
         if (auto* changed = std::get_if<FlowStatus>(&notice);
             next_listener_ == 0 && changed != nullptr && mirror_ && !mirror_->tells(*changed))
             continue;
-        if (const auto* change = std::get_if<control::ChargeChange>(&notice); change != nullptr && change->in_charge)
+        if (const auto* change = std::get_if<ChargeChange>(&notice); change != nullptr && change->in_charge)
             on_gain_known(change->flow);
         while (next_listener_ < listeners.size() && tell(*listeners[next_listener_++], notice)) {
         }
@@ -727,8 +745,9 @@ bool Controller::Logic::tell(ControlListener& listener, control::Notice& notice)
         listener.on_status(*status);
     } else if (const auto* gateway = std::get_if<GatewayStatus>(&notice)) {
         listener.on_gateway(*gateway);
-    } else if (const auto* change = std::get_if<control::ChargeChange>(&notice)) {
-        listener.on_charge(change->flow, change->in_charge);
+    } else if (auto* change = std::get_if<ChargeChange>(&notice)) {
+        if (fail_safe_in_force(change->flow)) change->last_confirmed.reset();
+        listener.on_charge(*change);
     } else {
         listener.on_directory(directory);
     }

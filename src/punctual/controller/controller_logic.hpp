@@ -55,7 +55,8 @@ private:
     void handle(control::GatewayLink& from, const wire::Pulse& pulse);
     void handle(control::GatewayLink& from, const wire::Evidence& evidence);
     void handle(control::GatewayLink& from, const wire::Claims& claims);
-    void handle(control::GatewayLink& from, const wire::ClaimsEcho& echo);
+    void handle(control::GatewayLink& from, const wire::Owners& news);
+    void handle(control::GatewayLink& from, const wire::LastReceipts& known);
     void handle(control::GatewayLink& from, const wire::Fences& heard);
     void handle(control::GatewayLink& from, const wire::FailSafes& news);
     void handle(control::GatewayLink& from, const wire::Statuses& statuses);

@@ -11,7 +11,7 @@ constexpr Duration ready_lease = 1250ms;
 constexpr Duration listening_gap = 450ms;
 // From when a gateway is missed until the commands that went to it have had their time for a receipt.
 constexpr Duration failover = 1250ms;
-// Shorter than a takeover waits, so a controller that is left with a minority takes a valve without saving.
+// Shorter than a takeover waits, so a controller that is left with a minority stops saving before it is replaced.
 constexpr Duration lately = 450ms;
 // An answer that comes later than this after its beat has come by a long wire.
 constexpr Duration short_wire = 150ms;
@@ -191,12 +191,6 @@ std::vector<LinkId> GatewayLinks::custodians(Instant now) const {
     }
     if (!quorum_.is_majority(with_link(&GatewayLink::custody)) || now > majority_heard_ + lately) found.clear();
     return found;
-}
-
-bool GatewayLinks::all_answered(Instant since) const {
-    return std::ranges::all_of(quorum_.voters(), with_link([since](const GatewayLink& each) {
-                                   return each.custody && !each.owes_checkpoints && each.current_to() >= since;
-                               }));
 }
 
 void GatewayLinks::beat(Instant now) {

@@ -106,9 +106,6 @@ public:
     /// It has had the checkpoints of enough whole gateways to have met every one that was ever kept, and has not been
     /// without a majority since.
     [[nodiscard]] bool has_read_past() const { return has_read_past_; }
-    /// Every gateway has given its checkpoints, and has answered a beat that was sent since then. A takeover needs
-    /// only one gateway, so nothing less shows that there has been none.
-    [[nodiscard]] bool all_answered(Instant since) const;
 
     /// Whether any carries messages, if not enough of them to promise.
     [[nodiscard]] bool serve(Instant now) const;

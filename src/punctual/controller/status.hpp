@@ -76,6 +76,8 @@ struct FlowStatus {
     bool reachable = false;             ///< A gateway has a way to the valve, and this controller could use it now.
     std::optional<Duration> watchdog;   ///< What the valve has last reported. Its file may not be the current one.
     std::optional<FailSafe> fail_safe;  ///< The valve's last such action, unless it has obeyed a command since.
+    /// What the valve's controller has sent it over the last few seconds. Nothing if no controller is heard to have it.
+    std::optional<double> commands_per_second;
 
     /// A command that is sent now goes out at once, unless its deadline has passed.
     [[nodiscard]] bool can_command() const { return in_charge && reachable; }

@@ -15,16 +15,11 @@
 #include "punctual/controller/promise/grant_writer.hpp"
 #include "punctual/controller/promise/pool.hpp"
 #include "punctual/controller/promise/silence_watch.hpp"
-#include "punctual/controller/standby/bids.hpp"
 #include "punctual/controller/standby/others.hpp"
+#include "punctual/controller/standby/owner_views.hpp"
 #include "punctual/controller/wired_delays.hpp"
 
 namespace punctual::control {
-
-struct ChargeChange {
-    FlowId flow{};
-    bool in_charge = false;
-};
 
 struct DirectoryChange {};
 
@@ -78,7 +73,7 @@ struct Surroundings {
     Outages outages;
     StatusFeed feed;
     Others others;
-    Bids bids{config.instance};
+    OwnerViews owners;
     Pools pools;
     NoteWriter notes;
     GrantWriter grants;

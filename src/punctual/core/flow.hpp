@@ -24,7 +24,7 @@ struct Handling {
     bool in_doubt = true;
     bool urgent = false;   ///< Its budget has no room for receipts that wait for company.
     bool answers = false;  ///< One of the valve's last few commands has a receipt, even if others have none.
-    bool cut_off = false;  ///< A later controller may have had the valve through a gateway that is not heard.
+    bool cut_off = false;  ///< No majority of the gateways has just confirmed its controller's term.
 };
 
 /// What a flow asks for. Its own device knows this, as do gateways and controllers; relays don't.

@@ -17,8 +17,6 @@ enum class FlowId : std::uint16_t {};
 /// A restarted device jumps to a multiple of `serial_block`.
 using Serial = std::uint64_t;
 inline constexpr Serial serial_block = Serial{1} << 14;
-/// The low bits of a command's serial count its controller's commands. The rest are that controller's term.
-inline constexpr int term_shift = 28;
 
 template <class Enum>
 constexpr auto number(Enum id) {

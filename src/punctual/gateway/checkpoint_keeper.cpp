@@ -3,13 +3,21 @@
 #include <algorithm>
 
 namespace punctual {
+namespace {
+
+constexpr const char* terms_note = "valve-terms";
+
+}  // namespace
 
 CheckpointKeeper::CheckpointKeeper(const GatewayConfig& config, const Notes& notes, const Neighbours& neighbours)
     : config_(config),
       gateway_(neighbours),
       store_(notes, gateway_.log),
-      custodian_(config.address, notes, store_.was_damaged(),
-                 {gateway_.log, gateway_.ring, gateway_.stores, gateway_.directory}) {}
+      custodian_(config.address, notes, store_.was_damaged() || is_damaged_note(notes, terms_note),
+                 {gateway_.log, gateway_.ring, gateway_.stores, gateway_.directory}) {
+    if (is_damaged_note(notes, terms_note)) gateway_.log.set_note(terms_note, {});
+    gateway_.owners.load(find_note<wire::HighestTerms>(notes, terms_note).value_or(wire::HighestTerms{}));
+}
 
 void CheckpointKeeper::on_directory(Instant now) {
     merged_at_.reset();
@@ -28,8 +36,9 @@ void CheckpointKeeper::advance(Instant now) {
     review_custody(now);
     merged_at_ = custodian_.has_merged() ? std::optional(merged_at_.value_or(store_.mark())) : std::nullopt;
     store_.advance();
+    advance_owners(now);
     // The disk must not call itself whole before it has the checkpoints that make it so.
-    if (save_custody_at_ && store_.has_synced(*save_custody_at_)) {
+    if (save_custody_at_ && has_synced(*save_custody_at_)) {
         save_custody_at_.reset();
         custodian_.save();
     }
@@ -38,6 +47,13 @@ void CheckpointKeeper::advance(Instant now) {
         if (const auto feed = feeds_.find(synced.link); feed != feeds_.end()) feed->second.offer();
         gateway_.to_clients.send(synced.link, synced.answer);
     }
+}
+
+void CheckpointKeeper::advance_owners(Instant now) {
+    OwnerBook& owners = gateway_.owners;
+    if (owners.is_saving() && gateway_.log.has_saved(terms_note)) owners.on_saved();
+    owners.advance(now, whole() && gateway_.log.health_as_keeper(now) != wire::DiskHealth::failed);
+    if (const auto terms = owners.take_unsaved()) gateway_.log.set_note(terms_note, to_note(*terms));
 }
 
 void CheckpointKeeper::close() { store_.append(); }
@@ -110,6 +126,10 @@ void CheckpointKeeper::on_peer(Instant now, Address peer, const wire::PeerCustod
     if (!review_custody(now) && asks_anew) tell_custody(peer);
 }
 
+void CheckpointKeeper::on_peer(Instant /*now*/, Address /*peer*/, const wire::HighestTerms& theirs) {
+    gateway_.owners.merge(theirs);
+}
+
 void CheckpointKeeper::pass_on(Instant now, const wire::Checkpoints& news, std::optional<LinkId> from) {
     if (feeds_.size() == (from ? feeds_.count(*from) : 0)) return;
     const CheckpointFeed::List list = CheckpointList::of(news);
@@ -159,6 +179,7 @@ void CheckpointKeeper::tell_custody(Address peer) {
     if (!custodian_.is_unproven_founder()) word.answers = requests_[peer];
     if (word.answers != 0) {
         for (auto& list : store_.kept().all()) gateway_.ring.send(peer, wire::Checkpoints{std::move(list)});
+        gateway_.ring.send(peer, gateway_.owners.highest_terms());
     }
     gateway_.ring.send(peer, word);
 }

@@ -5,10 +5,12 @@
 #include "punctual/gateway/clients.hpp"
 #include "punctual/gateway/custodian.hpp"
 #include "punctual/gateway/directory_keeper.hpp"
+#include "punctual/gateway/owner_book.hpp"
 
 namespace punctual {
 
 /// A gateway's part in checkpoints: it keeps and confirms them, and gives them to its clients and its peers.
+/// The valves' highest terms are kept with them, so a disk that has caught up on the one has caught up on the other.
 class CheckpointKeeper {
 public:
     /// The parts of the gateway that it works with.
@@ -19,6 +21,7 @@ public:
         const StoreTracker& stores;
         Ring& ring;
         Clients& clients;
+        OwnerBook& owners;
         Outlet<wire::ToController>& to_clients;
     };
 
@@ -45,11 +48,12 @@ public:
     void on_peer_link(Address peer);
     void on_peer(Instant now, Address peer, wire::Checkpoints& theirs);
     void on_peer(Instant now, Address peer, const wire::PeerCustody& theirs);
+    void on_peer(Instant now, Address peer, const wire::HighestTerms& theirs);
 
     /// Whether this disk lacks nothing that it has ever confirmed.
     [[nodiscard]] bool whole() const { return custodian_.custody().whole && !custodian_.is_unproven_founder(); }
     /// Whether this disk has all that `Custodian::has_merged` speaks of.
-    [[nodiscard]] bool has_merged() const { return merged_at_ && store_.has_synced(*merged_at_); }
+    [[nodiscard]] bool has_merged() const { return merged_at_ && has_synced(*merged_at_); }
     /// One more than the highest number of a flow that has a checkpoint or a block of serials.
     [[nodiscard]] std::uint32_t flows_used() const {
         return std::max(store_.kept().end(), gateway_.serial_blocks.end());
@@ -63,6 +67,11 @@ private:
         CheckpointStore::Mark mark = 0;
     };
 
+    [[nodiscard]] bool has_synced(CheckpointStore::Mark mark) const {
+        return store_.has_synced(mark) && gateway_.owners.is_saved();
+    }
+    /// Lets the gateway vote on valves' owners, and takes those votes to the disk.
+    void advance_owners(Instant now);
     /// Null unless the client has a place.
     CheckpointFeed* feed_of(const Clients::Client& client);
     /// Gives the news to every client but the one that it came from.

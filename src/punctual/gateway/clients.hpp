@@ -32,6 +32,8 @@ public:
 
         /// A client that has stopped is sent nothing but pulses: all else would be stale when it went on.
         [[nodiscard]] bool listens(Instant now) const { return hello && now - heard_at <= 1s && clock.fresh(now); }
+        /// It has lately answered a pulse, so it is not deaf.
+        [[nodiscard]] bool hears_back(Instant now) const { return clock.answered() > now - 1s; }
         /// Without a round trip there is no saying how late a reading may have been sent.
         [[nodiscard]] bool takes_evidence(Instant now) const { return listens(now) && clock.answered(); }
     };

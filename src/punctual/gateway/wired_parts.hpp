@@ -61,6 +61,7 @@ struct WiredSide::Parts {
     /// Returns false if the client has no right to ask this.
     bool on_client_message(Instant now, Clients::Client& client, const wire::ToGateway& message);
     void on_hello(Instant now, Clients::Client& client, const wire::Hello& hello);
+    void on_interests(Instant now, const Clients::Client& client, const wire::Interests& news);
     void on_command(Instant now, const Clients::Client& client, const wire::Command& command);
     void send_pulse(Instant now, const Clients::Client& client, const std::string& not_ready);
 
@@ -86,6 +87,7 @@ struct WiredSide::Parts {
     Clients clients;
     CarriedCommands carried;
     FailSafeKeeper fail_safes{{config, clock, replicator, last_arrivals, clients, to_clients, ports.mesh}};
+    OwnerBook owners{[this](LinkId link, const wire::Owners& news) { to_clients.send(link, news); }};
     CheckpointKeeper checkpoints;
     ReadQuorum quorum;
     ListsExchange lists;

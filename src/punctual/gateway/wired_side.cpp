@@ -44,7 +44,7 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
       last_arrivals(now, directory.directory()),
       repair(config, log, ring, stores, clock, counters),
       clients(to_clients),
-      checkpoints(config, notes_at_start, {log, directory, serial_blocks, stores, ring, clients, to_clients}),
+      checkpoints(config, notes_at_start, {log, directory, serial_blocks, stores, ring, clients, owners, to_clients}),
       quorum(ring, [this] { return checkpoints.whole(); }),
       lists({directory, ring, quorum, clients, to_peers, std::bind_front(&Parts::spread_directory, this)}),
       revocations(notes_at_start, {log, ring, quorum, clients, std::bind_front(&Parts::on_client_bytes, this)}),
@@ -341,6 +341,7 @@ void WiredSide::on_link_down(Instant now, LinkId link) {
     parts_->clients.remove(now, link);
     parts_->administrators.on_link_down(link);
     parts_->grants.on_link_down(link);
+    parts_->owners.on_link_down(link);
     parts_->mesh_peers.follow(now);
     parts_->advance(now);
 }
@@ -411,8 +412,8 @@ void WiredSide::on_wakeup(Instant now) { parts_->advance(now); }
 
 Instant WiredSide::next_wakeup() const {
     const Parts& parts = *parts_;
-    return std::min(
-        {parts.tick_at, parts.replicator.next_wakeup(), parts.repair.next_wakeup(), parts.clients.next_wakeup()});
+    return std::min({parts.tick_at, parts.replicator.next_wakeup(), parts.repair.next_wakeup(),
+                     parts.clients.next_wakeup(), parts.owners.next_wakeup()});
 }
 
 const GatewayCounters& WiredSide::counters() const { return parts_->counters; }

@@ -31,12 +31,12 @@ public:
     /// a restart, the controller of a valve with a lower term then has to take it over again.
     [[nodiscard]] virtual Serial read_fence(FlowId /*flow*/) const {
         // The valve has obeyed at least the first command of that term.
-        return fence_bits() == 0 ? 0 : ((fence_bits() & ~has_term) >> count_bits << term_shift) + 1;
+        return fence_bits() == 0 ? 0 : ((fence_bits() & ~has_term) >> count_bits << fence_shift) + 1;
     }
     /// Durable when it returns, or else it throws a std::exception. Called before a new controller's first command is
     /// handed over, which is dropped if this fails. Also called once in 16,000 commands, after the hand-over.
     virtual void write_fence(FlowId /*flow*/, Serial serial) {
-        const std::uint64_t bits = has_term | serial >> term_shift << count_bits;
+        const std::uint64_t bits = has_term | serial >> fence_shift << count_bits;
         if (bits <= fence_bits()) return;
         if (count() > count_mask) throw std::length_error("the boot count leaves no room for a fence");
         write(bits | count());
@@ -54,10 +54,12 @@ public:
     void prepare_count(std::uint64_t count) { prepare(fence_bits() | count); }
 
 private:
-    /// A counter with this bit has a term below it, and the count below that.
+    /// The counter has no room for so many low bits of a serial.
+    static constexpr int fence_shift = 28;
+    /// A counter with this bit has a fence below it, and the count below that.
     static constexpr std::uint64_t has_term = std::uint64_t{1} << 63;
     /// Epochs on the air repeat long before the count has used these up.
-    static constexpr int count_bits = term_shift - 1;
+    static constexpr int count_bits = fence_shift - 1;
     static constexpr std::uint64_t count_mask = (std::uint64_t{1} << count_bits) - 1;
 
     [[nodiscard]] std::uint64_t fence_bits() const { return (read() & has_term) != 0 ? read() & ~count_mask : 0; }

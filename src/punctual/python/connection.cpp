@@ -108,7 +108,7 @@ void Connection::on_command_result(const CommandResult& result) {
     commands_.extract(result.id).mapped().set_value(result);
 }
 
-void Connection::on_charge(FlowId flow, bool in_charge) { put(ChargeChange{flows_.at(flow).listed->name, in_charge}); }
+void Connection::on_charge(const ChargeChange& change) { put(FlowCharge{flows_.at(change.flow).listed, change}); }
 
 void Connection::on_failed_safe(const FailSafe& action) { put(FlowFailSafe{flows_.at(action.flow).listed, action}); }
 

@@ -16,7 +16,7 @@ public:
     /// Throws std::invalid_argument for a flow that has been removed.
     [[nodiscard]] const std::shared_ptr<const ListedFlow>& listed(FlowId flow) const;
     [[nodiscard]] NamedGateway named(const GatewayStatus& status) const;
-    /// Opens or closes the flows of a `FlowChoice`. Only an observer's include valves, since opening one bids for it.
+    /// Opens or closes the flows of a `FlowChoice`. Only an observer's include valves, since opening one asks for it.
     void subscribe(const std::vector<std::string>& names, bool wanted);
     void take_over(FlowId flow) { plant.take_over(flow); }
     void open_valve(FlowId flow);
@@ -39,7 +39,7 @@ private:
     void on_status(const FlowStatus& status) override;
     void on_gateway(const GatewayStatus& status) override;
     void on_command_result(const CommandResult& result) override;
-    void on_charge(FlowId flow, bool in_charge) override;
+    void on_charge(const ChargeChange& change) override;
     void on_failed_safe(const FailSafe& action) override;
     void on_directory(const Directory& directory) override;
     void put(Event event);

@@ -37,9 +37,9 @@ struct NamedGateway {
     GatewayStatus status;
 };
 
-struct ChargeChange {
-    std::string flow;
-    bool in_charge = false;
+struct FlowCharge {
+    std::shared_ptr<const ListedFlow> flow;
+    ChargeChange change;
 };
 
 struct FlowFailSafe {
@@ -51,7 +51,7 @@ struct PlantChange {
     std::uint64_t version = 0;
 };
 
-using Event = std::variant<FlowReading, NamedStatus, NamedGateway, ChargeChange, FlowFailSafe, PlantChange>;
+using Event = std::variant<FlowReading, NamedStatus, NamedGateway, FlowCharge, FlowFailSafe, PlantChange>;
 
 /// What the client's thread has for the program's. A reading leaves it within its deadline, or never.
 class Inbox {

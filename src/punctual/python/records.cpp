@@ -100,7 +100,17 @@ py::object to_python(const NamedGateway& named) {
     return record("GatewayStatus")(named.name, name(named.status.state), text(named.status.reason));
 }
 
-py::object to_python(const ChargeChange& change) { return record("ChargeChange")(change.flow, change.in_charge); }
+py::object to_python(const FlowCharge& charge) {
+    const auto& [flow, change] = charge;
+    py::object last = py::none();
+    const Values values = change.last_confirmed ? flow->format.unpack(change.last_confirmed->payload) : Values{};
+    // A command in other units than the flow's present ones has a fault.
+    if (change.last_confirmed && values.fault.empty()) {
+        last = record("ConfirmedCommand")(first(flow->format, values.numbers), by_name(flow->format, values.numbers),
+                                          seconds(host::machine_clock().now() - change.last_confirmed->obeyed));
+    }
+    return record("ChargeChange")(flow->name, change.in_charge, last);
+}
 
 py::object to_python(const FlowFailSafe& failed) {
     const auto& [flow, action] = failed;

@@ -17,7 +17,7 @@ py::object to_python(FlowReading reading);
 py::object to_python(const ListedFlow& flow);
 py::object to_python(const NamedStatus& named);
 py::object to_python(const NamedGateway& named);
-py::object to_python(const ChargeChange& change);
+py::object to_python(const FlowCharge& charge);
 py::object to_python(const FlowFailSafe& failed);
 py::object to_python(const PlantChange& change);
 py::list to_python(const std::vector<HistoryRow>& rows, const FlowEntry& flow, RowKind asked,

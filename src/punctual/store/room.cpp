@@ -26,9 +26,9 @@ constexpr std::uint64_t least_unused_bytes = 512 << 10;
 // For the system's logs and updates, and for file systems that copy what is overwritten.
 constexpr std::uint64_t most_left_free_bytes = std::uint64_t{1} << 30;
 // Twice the shared memory that SQLite makes anew at each opening.
-constexpr std::uint64_t opening_bytes = 64 << 10;
+constexpr std::uint64_t bytes_to_open = 64 << 10;
 // XFS makes no new file unless a few hundred KiB are free.
-constexpr std::uint64_t most_opening_bytes = 1 << 20;
+constexpr std::uint64_t most_bytes_to_open = 1 << 20;
 constexpr const char* opening_room_file = "reserve";
 // SQLite takes a log without a valid header to be empty.
 constexpr std::array<char, 32> blank_header{};
@@ -73,7 +73,7 @@ Room::Room(sql::Database& database, fs::path file, net::Descriptor& blocks)
 void Room::allot_log() {
     for (std::uint64_t bytes = log_bytes; bytes > log_allotted_; bytes /= 2) {
         // The last few blocks may be those that another store on this disk needs in order to open.
-        if (bytes > log_size(file_) && fs::space(file_).available < 4 * opening_bytes) continue;
+        if (bytes > log_size(file_) && fs::space(file_).available < 4 * bytes_to_open) continue;
         if (database_.allot(sql::Database::File::write_ahead_log, bytes, static_cast<int>(page_bytes_))) {
             log_allotted_ = bytes;
         }
@@ -144,8 +144,8 @@ bool give_up_some_room(const fs::path& file) {
     auto header = blank_header;
     if (read(log.number(), header.data(), header.size()) <= 0 || header != blank_header) return false;
     const std::uint64_t size = log_size(file);
-    return size > opening_bytes && fs::space(file).available < most_opening_bytes &&
-           ftruncate(log.number(), static_cast<off_t>(size - opening_bytes)) == 0;
+    return size > bytes_to_open && fs::space(file).available < most_bytes_to_open &&
+           ftruncate(log.number(), static_cast<off_t>(size - bytes_to_open)) == 0;
 }
 
 void empty_log(const fs::path& file) {

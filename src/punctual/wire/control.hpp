@@ -11,6 +11,7 @@
 #include "punctual/wire/last_arrivals.hpp"
 #include "punctual/wire/links.hpp"
 #include "punctual/wire/number_set.hpp"
+#include "punctual/wire/ownership.hpp"
 #include "punctual/wire/peer_clock.hpp"
 #include "punctual/wire/stores.hpp"
 
@@ -133,7 +134,7 @@ struct Grants {
     static auto fields(auto& self) { return std::tie(self.grants); }
 };
 
-/// Says that a controller is in charge of a valve. The fields from `state` to `q` are for observers to show.
+/// How a valve stands with the controller that holds it. The fields from `state` to `q` are for observers to show.
 struct Claim {
     FlowId flow{};
     Serial next_serial = 0;
@@ -144,9 +145,10 @@ struct Claim {
     Duration deadline{};  ///< The <D, q> in force.
     double q = 0;
     bool stranded = false;  ///< It has no way to the valve, so a controller that has one may take over.
+    double commands_per_second = 0;
     static auto fields(auto& self) {
         return std::tie(self.flow, self.next_serial, self.state, self.cause, self.budget_left, self.bound,
-                        self.deadline, self.q, self.stranded);
+                        self.deadline, self.q, self.stranded, self.commands_per_second);
     }
 };
 
@@ -181,18 +183,11 @@ struct Claims {
     Instant sent_after;
     bool keeper = false;  ///< It writes the history of status.
     std::vector<WrittenStatus> written;
-    std::vector<FlowId> bids;       ///< The vacant valves that it is about to take.
     std::optional<NumberSet> open;  ///< The flows whose status a keeper writes. Nothing stands for all.
     static auto fields(auto& self) {
         return std::tie(self.controller, self.claims, self.instance, self.number, self.sent_after, self.keeper,
-                        self.written, self.bids, self.open);
+                        self.written, self.open);
     }
-};
-
-/// Answers `Claims` that have bids. The gateway has passed them on, and all that came before them.
-struct ClaimsEcho {
-    std::uint64_t number = 0;
-    static auto fields(auto& self) { return std::tie(self.number); }
 };
 
 /// A flow's state as its keeper last announced it.
@@ -393,10 +388,10 @@ struct DirectoryUpdate {
 
 using ToGateway = std::variant<Hello, ClockBeat, Command, Claims, Checkpoints, Notes, HistoryRequest, DirectoryUpdate,
                                Grants, Statuses, CheckpointsKept, CheckpointsWithheld, CheckpointsWanted, LinksWanted,
-                               LastArrivalsWanted, StatusesWanted>;
+                               LastArrivalsWanted, StatusesWanted, Interests>;
 using ToController = std::variant<Pulse, Evidence, Claims, Checkpoints, NotesKept, HistoryReply, DirectoryUpdate,
-                                  StillSearching, Statuses, CheckpointsKept, Custody, CheckpointsOffered, ClaimsEcho,
-                                  LinkPage, Fences, LastArrivals, GatewayStates, FailSafes>;
+                                  StillSearching, Statuses, CheckpointsKept, Custody, CheckpointsOffered, Owners,
+                                  LastReceipts, LinkPage, Fences, LastArrivals, GatewayStates, FailSafes>;
 
 }  // namespace punctual::wire
 

@@ -183,7 +183,7 @@ struct StoredSwitch {
 
 using ToPeer = std::variant<Batch, Synced, Ping, Pong, Offer, Want, Page, SerialBlocks, DirectoryStamp, DirectoryUpdate,
                             BootCounts, Revoked, Checkpoints, PeerCustody, MeshBytes, Poll, PollAnswer, DirectorySaved,
-                            PlantKeys, AdoptedStreams, StoredSwitch>;
+                            PlantKeys, AdoptedStreams, StoredSwitch, HighestTerms>;
 
 }  // namespace punctual::wire
 

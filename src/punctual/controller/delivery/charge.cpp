@@ -1,114 +1,251 @@
 #include "punctual/controller/delivery/charge.hpp"
 
+#include <functional>
 #include <utility>
 
-#include "punctual/controller/standby/bids.hpp"
 #include "punctual/core/check.hpp"
 
 namespace punctual::control {
 namespace {
 
-// A primary that is restarted at once leaves its valves to a standby, which has been following their loops. This is
-// time for the standby's bid and claim to be heard.
-constexpr Duration newcomers_courtesy = 300ms;
-// A rival that is known only through the valve shows itself no more often than the valve is heard.
-constexpr Duration unheard_rival_life = 2500ms;
+using wire::Stance;
 
-/// A valve that has obeyed a command is past its term's first serial. At that serial, it has only refused a term.
-constexpr bool shows_a_command(Serial valves_next) { return valves_next != first_serial_of(term_of(valves_next)); }
+// A takeover that can't be made in this time lapses. Later, it would oust whoever has the valve by then.
+constexpr Duration insistence = 2s;
+// Controllers may learn of a new way down one repeat apart, so only after two does one give way for lack of it.
+constexpr Duration longest_stranding = 2 * timing::way_down_gap;
+// A holder asks for a new term when its own has only so many serials left.
+constexpr Serial spare_serials = serial_block;
+// A primary that starts at about the same time as its standby goes first.
+constexpr Duration standby_courtesy = 2s;
+// So does one that opens a valve at the same moment.
+constexpr Duration opening_courtesy = 150ms;
+// A primary that is restarted at once leaves its valves to a standby, which has been following their loops.
+constexpr Duration newcomers_courtesy = 300ms;
+// A valve that is let go returns to the controller that it was taken from, which has this long to ask first.
+constexpr Duration reclaimers_lead = 30ms;
 
 }  // namespace
 
-bool Charge::on_claim(Instant now, Serial next_serial, bool forfeit) {
-    if (term_of(next_serial) < term_of(highest_)) return false;
-    // Of two that drew the same term, the one that is behind gives way.
-    if (next_ && next_serial < *next_) return false;
-    if (has_beaten(now, next_serial)) {
-        on_record(now, next_serial);
-        return false;
-    }
-    next_.reset();
+const wire::Owner& Charge::owner_at(const GatewayLink& gateway) const { return around_.owners.owner(gateway, valve_); }
+
+bool Charge::is_said(const auto& test) const {
+    return std::ranges::any_of(around_.gateways.all(), [&](const GatewayLink& gateway) {
+        return gateway.prompt(around_.now) && test(owner_at(gateway));
+    });
+}
+
+auto Charge::current_voters(auto test) const {
+    return around_.gateways.with_link([this, test](const GatewayLink& gateway) {
+        return around_.owners.votes(gateway) && gateway.current_to() >= around_.now - valve_memory &&
+               test(owner_at(gateway));
+    });
+}
+
+bool Charge::is_rival(const wire::Owner& owner) const {
+    return owner.controller != 0 && owner.controller != around_.config.instance;
+}
+
+bool Charge::rival_holds(const wire::Owner& owner) const {
+    return is_rival(owner) && owner.interest.stance == Stance::holds;
+}
+
+bool Charge::rival_asks(const wire::Owner& owner) const {
+    return is_rival(owner) && wire::is_asking(owner.interest.stance);
+}
+
+void Charge::on_serial(Serial next_serial) {
+    // The controller that took the valve from this one has lost it in turn, and is now the one to go first.
+    if (term_of(highest_) > last_asked_ && term_of(next_serial) > term_of(highest_)) was_replaced_ = false;
     highest_ = std::max(highest_, next_serial);
-    claimed_term_ = term_of(next_serial);
-    if (!forfeit) rival_until_ = now + claim_life;
+    if (next_ && next_serial > *next_) lose();
+}
+
+bool Charge::on_claim(const wire::Claim& claim, bool has_way) {
+    const Term term = term_of(claim.next_serial);
+    if (term < term_of(highest_) || (next_ && claim.next_serial <= *next_)) return false;
+    on_serial(claim.next_serial);
+    if (!claim.stranded || !has_way) {
+        stranded_.reset();
+    } else if (!stranded_ || stranded_->term != term) {
+        stranded_ = {term, around_.now};
+    }
     return true;
 }
 
-void Charge::on_record(Instant now, Serial next_serial) {
-    highest_ = std::max(highest_, next_serial);
-    if (!next_ || term_of(next_serial) <= term_of(*next_)) return;
-    // Gateways and other controllers go by the highest term.
-    if (has_beaten(now, next_serial)) return begin_term();
-    // Its writer has taken over, and its claims may still be on their way.
-    next_.reset();
-    rival_until_ = now + claim_life;
+void Charge::on_owner(const wire::Owner& owner) {
+    if (!is_rival(owner) || !is_holding(owner.interest.stance)) return;
+    has_seen_holder_ = true;
+    on_serial(first_serial_of(owner.interest.term));
 }
 
-void Charge::on_valve(Instant now, Serial next_serial, Duration ago) {
-    const bool has_moved = has_heard_valve_ && next_serial > valve_ && shows_a_command(next_serial);
-    has_heard_valve_ = has_heard_valve_ || next_serial > 0;
-    if (has_moved && !next_ && round_of(next_serial) >= round_of(highest_) && term_of(next_serial) != claimed_term_)
-        rival_until_ = now + unheard_rival_life;
-    on_fence(now, next_serial);
-    if (term_of(next_serial) == term_of(valve_)) shown_at_ = std::max(shown_at_, now - ago);
+void Charge::insist() { insisting_until_ = around_.now + insistence; }
+
+bool Charge::offer() {
+    if (!next_ || !is_said([](const wire::Owner& owner) { return owner.others_wait; })) return false;
+    around_.owners.set({valve_, Stance::offers, term_of(*next_)});
+    return true;
 }
 
-void Charge::on_fence(Instant now, Serial next_serial) {
-    if (next_serial <= valve_) return;
-    const Serial before = std::exchange(valve_, next_serial);
-    highest_ = std::max(highest_, next_serial);
-    if (!next_ || (term_of(next_serial) == term_of(*next_) && next_serial <= *next_)) return;
-    // A term is over one round ahead of the valve if the ranks ran out, or if it outbid a controller of 0.3.0.
-    const bool has_changed_round = before > 0 && round_of(next_serial) > round_of(before);
-    if (round_of(next_serial) < round_of(*next_) && !has_changed_round) return;
-    // The controller that this one outbid is the earlier, and has only got to the valve first.
-    if (term_of(next_serial) == outbid_term_) return begin_term();
-    next_.reset();
-    if (shows_a_command(next_serial)) rival_until_ = now + unheard_rival_life;
+Instant Charge::listening_since() const {
+    const GatewayLinks& gateways = around_.gateways;
+    const std::optional<Duration> longest = gateways.quorum().reached_by_majority([&](Address address) {
+        const GatewayLink* gateway = gateways.find(address);
+        const Instant since = gateways.listening_since(around_.now, address);
+        // Its checkpoints show the terms of releases whose gateways did not vote.
+        if (since == never || !gateway->gave_checkpoints || !around_.owners.votes(*gateway)) return Duration::min();
+        return around_.now - std::max(since, gateway->linked_at);
+    });
+    return longest && *longest != Duration::min() ? around_.now - *longest : never;
 }
 
-void Charge::on_restart(bool may_have_successor) {
-    first_ = highest_;
-    if (may_have_successor) next_.reset();
+bool Charge::lacks_voters() const {
+    const GatewayLinks& gateways = around_.gateways;
+    return !gateways.custodians(around_.now).empty() &&
+           !gateways.quorum().is_majority(current_voters([](const wire::Owner& /*owner*/) { return true; }));
 }
 
-bool Charge::has_beaten(Instant now, Serial serial) const {
-    // Since then, it may have lost its flash and obeyed that term.
-    if (now > shown_at_ + notice) return false;
-    return next_ && term_of(valve_) == term_of(*next_) && round_of(serial) == round_of(valve_) &&
-           term_of(serial) != term_of(valve_);
+bool Charge::awaits_way(bool has_way) const {
+    // As a split heals, a gateway may be heard before it has heard the holder.
+    const auto is_heard = [this](Address gateway) {
+        return around_.gateways.listening_since(around_.now, gateway) <= around_.now - owner_silence;
+    };
+    const bool was_anothers = highest_ > 0 && released_at_ != highest_;
+    return !has_way && was_anothers && !std::ranges::all_of(around_.gateways.quorum().voters(), is_heard);
 }
 
-bool Charge::vacant(Lookout& lookout, Instant listening_since, const Others& others, Duration long_wire) const {
-    if (listening_since == never) return false;
-    const bool has_company = others.any_heard_since(lookout.now() - newcomers_courtesy);
-    const Instant listened = listening_since + claim_life;
-    // Who is heard may have changed by the earliest that the valve can be free.
-    return lookout.passed(std::max(rival_until_, listened)) &&
-           (!has_company || lookout.passed(listened + newcomers_courtesy + 4 * long_wire));
+bool Charge::may_oust(Lookout& lookout, Term term, bool has_way) const {
+    // A working holder goes on until this controller could take its place.
+    if (!has_way) return false;
+    if (is_insisting()) return true;
+    if (!stranded_ || stranded_->term != term) return false;
+    // A holder that most gateways no longer hear has lost its way with its links, and is not just late to learn of it.
+    const auto miss_it = current_voters([this](const wire::Owner& owner) { return !rival_holds(owner); });
+    return around_.gateways.quorum().is_majority(miss_it) || lookout.passed(stranded_->since + longest_stranding);
 }
 
-void Charge::take(bool has_majority) {
-    const bool is_open = round_of(valve_) < round_of(highest_) || term_of(valve_) == term_of(highest_);
-    if (std::exchange(released_at_, std::nullopt) != highest_ || !is_open || !has_majority) return begin_term();
-    next_ = first_ = highest_;
+bool Charge::is_blocked(Lookout& lookout, bool has_way) const {
+    return is_said([&](const wire::Owner& owner) {
+        // Of those that have split the vote, the lowest instance stays.
+        if (rival_asks(owner)) return !is_asking() || owner.controller < around_.config.instance;
+        return rival_holds(owner) && !may_oust(lookout, owner.interest.term, has_way);
+    });
 }
 
-void Charge::begin_term() {
-    constexpr Serial ranks = Serial{1} << rank_bits;
-    outbid_term_ = term_of(highest_);
-    const Serial lowest = std::max(outbid_term_ + 1, (round_of(valve_) + 1) * ranks);
-    // A random step keeps apart two controllers that take over on the two sides of a partition. It leaves room for
-    // about 24 takeovers in a row that never reach the valve.
-    const Serial step = instance_ % (lowest % ranks == 0 ? ranks / 2 : ranks / 16);
-    first_ = first_serial_of(lowest + step);
+bool Charge::has_let_others_go_first(Lookout& lookout) const {
+    const Duration long_wire = around_.gateways.long_wire();
+    const bool is_primary = around_.config.role == ControllerRole::primary;
+    // The holder may have been cut off from these gateways as this controller was, and be about to return.
+    const Instant listened = listening_since() + owner_silence;
+    if (!lookout.passed(listened)) return false;
+    if (!is_primary && !has_seen_holder_ && !lookout.passed(around_.started + standby_courtesy + 2 * long_wire))
+        return false;
+    if (is_asking() || !is_said([](const wire::Owner& owner) { return owner.others_wait; })) return true;
+    if (!lookout.passed(listened + newcomers_courtesy + 4 * long_wire)) return false;
+    return was_replaced_ || vacant_since_ == never ||
+           !is_said([](const wire::Owner& owner) { return owner.other_reclaims; }) ||
+           lookout.passed(vacant_since_ + reclaimers_lead);
+}
+
+bool Charge::may_ask(Lookout& lookout, bool has_way) const {
+    if (held() || around_.observer() || !around_.gateways.serve(around_.now)) return false;
+    if (is_blocked(lookout, has_way) || awaits_way(has_way)) return false;
+    const Instant listening = listening_since();
+    if (listening == never) return false;
+    return is_insisting() ? lookout.passed(listening + shortest_listening) : has_let_others_go_first(lookout);
+}
+
+bool Charge::is_confirmed() const {
+    const auto knows_no_later = [this](const wire::Owner& owner) { return owner.highest <= term_of(highest_); };
+    return held() && around_.gateways.quorum().meets_every_majority(current_voters(knows_no_later));
+}
+
+bool Charge::may_have_successor() const {
+    const auto heard = current_voters([](const wire::Owner& /*owner*/) { return true; });
+    // While a rival still asks, the valve has nobody else, and the gateways will tell how that ends.
+    return !is_confirmed() && around_.gateways.quorum().is_majority(heard) &&
+           !is_said(std::bind_front(&Charge::rival_asks, this));
+}
+
+bool Charge::review(Lookout& lookout, const Need& need) {
+    if (next_ && (may_have_successor() || term_of(*next_ + spare_serials) != term_of(*next_))) lose();
+    if (held()) {
+        vacant_since_ = never;
+        // Until then, it might only have believed that it had the valve.
+        if (is_insisting() && is_confirmed() && listening_since() <= around_.now - shortest_listening)
+            insisting_until_ = long_ago;
+        return false;
+    }
+    const bool is_taken = is_said(std::bind_front(&Charge::rival_holds, this));
+    vacant_since_ = is_taken ? never : std::min(vacant_since_, around_.now);
+    if (!need.is_wanted) return false;
+    const auto has_let_a_primary_open = [&] {
+        return around_.config.role == ControllerRole::primary || is_insisting() ||
+               lookout.passed(need.opened + opening_courtesy + 2 * around_.gateways.long_wire());
+    };
+    if (!may_ask(lookout, need.has_way) || !has_let_a_primary_open()) {
+        if (!around_.observer()) around_.owners.set({valve_, was_replaced_ ? Stance::reclaims : Stance::waits});
+        return false;
+    }
+    if (has_won()) return true;
+    ask();
+    return false;
+}
+
+void Charge::ask() {
+    const wire::Interest asked = interest();
+    const bool ousts = is_said(std::bind_front(&Charge::rival_holds, this));
+    // A gateway that has voted for a rival says more once the rival has won or withdrawn.
+    const auto has_passed_it = [&](const wire::Owner& owner) {
+        const bool has_voted = !is_rival(owner) && owner.interest == asked;
+        return !rival_asks(owner) && !has_voted && owner.highest >= asked.term + (asked.resumes ? 1 : 0);
+    };
+    if (is_asking() && !is_outdated(asked) && (!ousts || asked.stance == Stance::ousts) && !is_said(has_passed_it))
+        return;
+    Term highest = std::max(term_of(highest_), last_asked_);
+    for (const GatewayLink& gateway : around_.gateways.all()) highest = std::max(highest, owner_at(gateway).highest);
+    // A new term costs the valve a write to its flash, and some programs open a valve for each command.
+    const bool resumes = released_at_ == highest_ && highest == term_of(highest_);
+    last_asked_ = resumes ? highest : highest + 1;
+    around_.owners.set({valve_, ousts ? Stance::ousts : Stance::asks, last_asked_, resumes});
+}
+
+bool Charge::is_outdated(const wire::Interest& asked) const {
+    return asked.resumes ? released_at_ != highest_ : asked.term <= term_of(highest_);
+}
+
+bool Charge::has_won() const {
+    const wire::Interest asked = interest();
+    const auto has_voted = [&](const wire::Owner& owner) {
+        return owner.controller == around_.config.instance && owner.interest == asked && owner.is_saved;
+    };
+    return is_asking() && !is_outdated(asked) && around_.gateways.quorum().is_majority(current_voters(has_voted));
+}
+
+void Charge::take() {
+    const wire::Interest won = interest();
     // The term's first serial is that of all its openings, so that the other serials count commands alone.
-    next_ = highest_ = first_ + 1;
-    claimed_term_ = term_of(highest_);
+    if (!won.resumes) highest_ = first_serial_of(won.term) + 1;
+    next_ = highest_;
+    released_at_.reset();
+    insisting_until_ = long_ago;
+    stranded_.reset();
+    was_replaced_ = false;
+    has_seen_holder_ = true;
+    around_.owners.set({valve_, Stance::holds, won.term});
+}
+
+void Charge::lose() {
+    next_.reset();
+    was_replaced_ = true;
+    around_.owners.set({valve_, Stance::reclaims});
 }
 
 void Charge::release() {
     if (next_) released_at_ = std::exchange(next_, std::nullopt);
+    insisting_until_ = long_ago;
+    was_replaced_ = false;
+    around_.owners.set({valve_, Stance::none});
 }
 
 std::int64_t Charge::sent_since(Serial serial) const {
@@ -119,7 +256,6 @@ Serial Charge::use_serial() {
     check(next_.has_value(), "only the controller in charge numbers commands");
     const Serial serial = next_.value_or(0);
     next_ = highest_ = serial + 1;
-    if (term_of(serial + 2) != term_of(serial)) begin_term();
     return serial;
 }
 

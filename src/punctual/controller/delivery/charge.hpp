@@ -2,46 +2,58 @@
 
 #include <optional>
 
-#include "punctual/controller/lookout.hpp"
-#include "punctual/controller/promise/terms.hpp"
-#include "punctual/controller/standby/others.hpp"
+#include "punctual/controller/surroundings.hpp"
 #include "punctual/core/term.hpp"
 
 namespace punctual::control {
 
+/// A valve that took a command this lately has not had the time to restart, rejoin and forget its serials.
+inline constexpr Duration valve_memory = 1300ms;
+/// After this long with the gateways, a controller has read what they said before a pause, and has heard the others.
+inline constexpr Duration shortest_listening = 250ms;
+
 /// Whether this controller is in charge of one valve, and the serials of its commands.
 ///
-/// A takeover enters the round after the one that the valve is known to have reached. So whoever the valve has obeyed
-/// in an earlier round, it obeyed before this takeover, and it obeys only one controller in this round. Ranks order
-/// the takeovers that know of each other until then. See journal/fencing.md.
+/// Taking the valve needs a majority of the gateways to vote for a term. Keeping it needs none: the charge ends only
+/// on news of a later term. See journal/valve-ownership.md, and `OwnerBook` for the gateways' part.
 class Charge {
 public:
-    explicit Charge(std::uint64_t instance) : instance_(instance) {}
+    /// What the valve's flow asks for.
+    struct Need {
+        bool is_wanted = false;
+        bool has_way = false;  ///< This controller could get a command to the valve.
+        Instant opened;
+    };
 
-    /// Another controller says that it is in charge. Returns false if it is one that has been fenced.
-    /// A claim that is `forfeit` fences earlier controllers, but keeps nobody from taking the valve.
-    bool on_claim(Instant now, Serial next_serial, bool forfeit);
-    /// A checkpoint shows that this serial was reached.
-    void on_record(Instant now, Serial next_serial);
-    /// The valve said, so long `ago`, that it accepts no serial below this.
-    void on_valve(Instant now, Serial next_serial, Duration ago = 0us);
-    /// It has said so to a gateway, at some earlier time.
-    void on_fence(Instant now, Serial next_serial);
-    /// The valve may have restarted and forgotten a later controller. The charge ends unless none can have come.
-    void on_restart(bool may_have_successor);
+    Charge(Surroundings& around, FlowId valve) : around_(around), valve_(valve) {}
 
-    /// Whether no other controller has been heard of for long enough, while this one was listening.
-    /// One that has only begun to listen lets the others go first, for longer on a `long_wire`.
-    bool vacant(Lookout& lookout, Instant listening_since, const Others& others, Duration long_wire = 0us) const;
-    /// Starts a term, unless this controller was the last in charge and let go by itself. There are only a million
-    /// rounds, which an application that opens the valve for each command would use up in weeks. Without a majority it
-    /// starts one all the same, since another controller may have taken the valve unheard.
-    void take(bool has_majority = true);
+    /// A checkpoint, a gateway or the valve shows that this serial was reached.
+    void on_serial(Serial next_serial);
+    /// Another controller says that it is in charge. Returns false if it is one that has been replaced.
+    bool on_claim(const wire::Claim& claim, bool has_way);
+    /// Call it when a gateway has named another owner, before `review`.
+    void on_owner(const wire::Owner& owner);
+    /// For a short time, asks for the valve even if another controller holds it.
+    void insist();
+    /// Keeps the valve only until a controller that waits for it has it. Returns false if none waits.
+    bool offer();
+
+    /// Ends a charge that is over, and asks for one that is wanted. Returns true if a majority has granted that, and
+    /// `take` is then due.
+    bool review(Lookout& lookout, const Need& need);
+    void take();
     void release();
 
     [[nodiscard]] bool held() const { return next_.has_value(); }
-    /// The valve is known to have obeyed this charge, and not known to have restarted since.
-    [[nodiscard]] bool obeyed() const { return next_ && valve_ > first_; }
+    [[nodiscard]] bool is_asking() const { return wire::is_asking(interest().stance); }
+    /// Whether it would ask for the valve now, if that were wanted.
+    bool may_ask(Lookout& lookout, bool has_way) const;
+    /// A majority of the gateways answers, but too few of them may vote.
+    [[nodiscard]] bool lacks_voters() const;
+    /// This controller could not move the valve, and an earlier holder may still do so through an unheard gateway.
+    [[nodiscard]] bool awaits_way(bool has_way) const;
+    /// Enough gateways to meet every majority have just shown that they have voted for no later term.
+    [[nodiscard]] bool is_confirmed() const;
     [[nodiscard]] std::optional<Serial> next_serial() const { return next_; }
     /// Only while it is held.
     Serial use_serial();
@@ -49,21 +61,45 @@ public:
     [[nodiscard]] std::int64_t sent_since(Serial serial) const;
 
 private:
-    /// Whether this is a term that the valve will never obey, since it has obeyed this controller in the same round.
-    [[nodiscard]] bool has_beaten(Instant now, Serial serial) const;
-    void begin_term();
+    /// The term of a holder that has no way to the valve, while this controller has one.
+    struct Stranded {
+        Term term = 0;
+        Instant since;
+    };
 
-    std::uint64_t instance_;
+    [[nodiscard]] wire::Interest interest() const { return around_.owners.interest_in(valve_); }
+    [[nodiscard]] const wire::Owner& owner_at(const GatewayLink& gateway) const;
+    /// Whether a gateway that is being heard names such an owner.
+    [[nodiscard]] bool is_said(const auto& test) const;
+    [[nodiscard]] bool is_rival(const wire::Owner& owner) const;
+    [[nodiscard]] bool rival_holds(const wire::Owner& owner) const;
+    [[nodiscard]] bool rival_asks(const wire::Owner& owner) const;
+    [[nodiscard]] bool is_insisting() const { return around_.now < insisting_until_; }
+    /// Since when a majority that votes has been heard without a break. Never if none is.
+    [[nodiscard]] Instant listening_since() const;
+    /// The set of the gateways that vote, have just been heard, and name such an owner, as `Quorum` takes it.
+    [[nodiscard]] auto current_voters(auto test) const;
+    [[nodiscard]] bool may_oust(Lookout& lookout, Term term, bool has_way) const;
+    [[nodiscard]] bool is_blocked(Lookout& lookout, bool has_way) const;
+    bool has_let_others_go_first(Lookout& lookout) const;
+    [[nodiscard]] bool may_have_successor() const;
+    void ask();
+    /// A serial has come to light that the term is not above.
+    [[nodiscard]] bool is_outdated(const wire::Interest& asked) const;
+    [[nodiscard]] bool has_won() const;
+    void lose();
+
+    Surroundings& around_;
+    FlowId valve_;
     std::optional<Serial> next_;
     std::optional<Serial> released_at_;
-    Serial highest_ = 0;
-    Serial first_ = 0;  ///< Of the commands since the takeover, or since the valve's restart.
-    Serial valve_ = 0;
-    Instant shown_at_ = long_ago;  ///< When the valve last showed the term of `valve_`.
-    bool has_heard_valve_ = false;
-    Serial claimed_term_ = 0;
-    Serial outbid_term_ = 0;  ///< The highest that was known as this controller began its own.
-    Instant rival_until_ = long_ago;
+    Serial highest_ = 0;  ///< The next serial of the latest term that is known to have been granted.
+    Term last_asked_ = 0;
+    Instant insisting_until_ = long_ago;
+    std::optional<Stranded> stranded_;
+    Instant vacant_since_ = long_ago;  ///< Never while another controller holds the valve.
+    bool has_seen_holder_ = false;
+    bool was_replaced_ = false;  ///< The valve's last holder took it from this one, which has wanted it since.
 };
 
 }  // namespace punctual::control

@@ -23,8 +23,6 @@ constexpr Duration bundled_receipt = longest_receipt_hold + 240ms;
 constexpr Duration urgent_budget = bundled_receipt + 100ms;
 // A receipt this late may be lost, and there is just time for the valve to repeat it.
 constexpr Duration doubtful_receipt = 700ms;
-// A valve that took a command this lately has not had the time to restart, rejoin and forget its serials' block.
-constexpr Duration valve_memory = 1300ms;
 // A checkpoint allows for this many commands in flight, if they can overlap. With more, it is written again.
 constexpr int usually_in_flight = 2;
 // It also allows for the commands of this time, in which the next one has to be kept, and for this many at least.
@@ -33,16 +31,6 @@ constexpr int least_while_cut_off = 2;
 // So often, while a command waits for a gateway that restarts.
 constexpr Duration look_for_gateway = 1ms;
 constexpr Duration rival_memory = 1s;
-// A primary that starts at about the same time as its standby goes first.
-constexpr Duration standby_courtesy = 2s;
-// So does one that opens a valve at the same moment. This is time for its first claim to be heard.
-constexpr Duration opening_courtesy = 150ms;
-// Long enough to hear another controller's claims.
-constexpr Duration shortest_listening = 250ms;
-// A takeover that can't be made in this time lapses. Later, it would oust whoever has the valve by then.
-constexpr Duration insistence = 2s;
-// Controllers may learn of a new way down one repeat apart, so only after two does one give way for lack of it.
-constexpr Duration longest_stranding = 2 * timing::way_down_gap;
 // A hop rounds a receipt's age up by 4 ms on average and 8 ms at most. The average would hide half of the slow
 // commands.
 constexpr Duration receipt_rounding = 6ms;
@@ -62,8 +50,8 @@ void ValveFlow::send(CommandId id, const Payload& payload, Instant issued, bool 
     accounts_.on_offered();
     if (is_unsound) {
         leave_unsent(command, DropReason::bad_value, "it is outside the flow's min and max, or is no sound value");
-    } else if (expects_gain_ && is_wanted() && awaiting_bid_.size() < max_unsettled) {
-        awaiting_bid_.push_back(command);
+    } else if (expects_gain_ && is_wanted() && awaiting_votes_.size() < max_unsettled) {
+        awaiting_votes_.push_back(command);
         ++around().commands_in_flight;
     } else {
         dispatch(command, is_open() && charge_.held() && !gain_untold_);
@@ -72,7 +60,7 @@ void ValveFlow::send(CommandId id, const Payload& payload, Instant issued, bool 
 
 void ValveFlow::on_gain_known() {
     gain_untold_ = false;
-    expects_gain_ = around().bids.stands(spec().id);
+    expects_gain_ = charge_.is_asking();
 }
 
 void ValveFlow::leave_unsent(const Sent& command, DropReason reason, std::string_view why) {
@@ -94,6 +82,7 @@ void ValveFlow::dispatch(Sent command, bool in_charge) {
     const Instant issued = command.issued;
     command.serial = charge_.use_serial();
     follow_pace(issued, 1);
+    sent_rate_.add(around().now, 1);
     downlink_.on_command(around().now);
     if (admission().admitted()) silence().add(issued, Fate::missing);
     reached_ = charge_.next_serial();
@@ -153,7 +142,7 @@ bool ValveFlow::hand_over(Sent& sent) {
                 ? issued < downlink_.lease().end()
                 : sent.serial <= last_confirmed_ + outage_run || issued <= downlink_.lease().heard() + valve_memory;
         // The valve then checks that it has obeyed this term since it started.
-        const bool cut_off = (charge_.obeyed() || may_have_restarted_ || has_lost_sight()) && is_cut_off();
+        const bool cut_off = !charge_.is_confirmed();
         around().gateways.send(route->gateway->link, wire::Command{spec().id,
                                                                    sent.serial,
                                                                    sent.payload,
@@ -172,9 +161,16 @@ bool ValveFlow::in_doubt(const Sent& next) const {
            next.issued > last_confirmed_issued_ + valve_memory || next.issued > oldest.issued + doubtful_receipt;
 }
 
+void ValveFlow::on_confirmed(Serial serial, const ConfirmedCommand& command) {
+    charge_.on_serial(serial + 1);
+    if (serial <= last_obeyed_serial_) return;
+    last_obeyed_serial_ = serial;
+    last_obeyed_ = command;
+}
+
 void ValveFlow::on_arrival(Address /*gateway*/, const Arrival& receipt) {
     heard(receipt.sent_after);
-    charge_.on_valve(around().now, receipt.serial + 1, around().now - receipt.sent_after);
+    on_confirmed(receipt.serial, {receipt.payload, std::min(receipt.sent_after, around().now)});
     const auto found = std::partition_point(sent_.begin(), sent_.end(),
                                             [&](const Sent& sent) { return sent.serial < receipt.serial; });
     if (found == sent_.end() || found->serial != receipt.serial || found->outcome || found->payload != receipt.payload)
@@ -201,10 +197,7 @@ void ValveFlow::set_unreadable(bool unreadable) {
 }
 
 void ValveFlow::on_proof(const Proof& proof) {
-    charge_.on_valve(around().now, proof.next_serial, around().now - proof.sent_after);
-    const bool restarted = proof.boot && life_ && life_ != proof.boot->life;
-    may_have_restarted_ = may_have_restarted_ || restarted || (has_lost_sight() && !charge_.obeyed());
-    if (proof.boot) life_ = proof.boot->life;
+    charge_.on_serial(proof.next_serial);
     heard(proof);
     if (const auto verdict = proof.path ? proof.path->verdict : proof.verdict)
         set_unreadable(verdict == commands_unreadable);
@@ -226,6 +219,7 @@ void ValveFlow::on_answer(const Proof& answer) {
 void ValveFlow::on_replaced() {
     Flow::on_replaced();
     watchdog_.forget();
+    last_obeyed_.reset();
     routes_ = {};
 }
 
@@ -235,7 +229,7 @@ Cause ValveFlow::first_trouble() {
 }
 
 void ValveFlow::on_checkpoint(const wire::Checkpoint& checkpoint) {
-    charge_.on_record(around().now, checkpoint.next_serial);
+    charge_.on_serial(checkpoint.next_serial);
     // A gateway's own note of the serials in use has no state.
     const std::optional<SavedBudget> saved = saved_in(checkpoint);
     if (!saved || saved->own.writer == around().config.instance) return;
@@ -262,13 +256,10 @@ void ValveFlow::on_own_account(const Account& copy) {
 }
 
 void ValveFlow::on_claim(const std::string& controller, const wire::Claim& claim) {
-    const Instant now = around().now;
-    const Instant stranded_since = claim.stranded && has_way() ? std::min(rival_stranded_since_, now) : never;
-    if (!charge_.on_claim(now, claim.next_serial, stranded_since <= now - longest_stranding)) return;
-    rival_stranded_since_ = stranded_since;
+    if (!charge_.on_claim(claim, has_way())) return;
     rival_name_ = controller;
     rival_claim_ = claim;
-    rival_heard_ = now;
+    rival_heard_ = around().now;
 }
 
 std::optional<wire::Claim> ValveFlow::claim() const {
@@ -282,7 +273,8 @@ std::optional<wire::Claim> ValveFlow::claim() const {
                        bound(),
                        spec().deadline,
                        spec().q,
-                       !has_way()};
+                       !has_way(),
+                       commands_per_second()};
 }
 
 FlowStatus ValveFlow::status() const {
@@ -298,21 +290,30 @@ FlowStatus ValveFlow::status() const {
                       device)
                 : fmt::format("{} refused commands that did not fit its file: it returns once later ones are on time",
                               device);
+    } else if (status.cause == Cause::other_controller && rival().empty() && !around().observer()) {
+        explain_vacancy(status);
     } else if (status.cause == Cause::missing && is_heard_but_not_reached()) {
         status.blame = spec().device;
         status.reason = fmt::format("{} is heard, but nothing sent to it has arrived for 2 s: check its receiver",
                                     around().roster.name(spec().device));
         if (const std::optional<Address> gateway = path().gateway())
             status.reason += fmt::format(", and the antennas of {}", around().roster.name(*gateway));
+    } else if (status.cause == Cause::missing && downlink_.last_lost() > last_missed_issued_) {
+        status.reason = fmt::format(
+            "{} did not answer some of the openings that test its way down: look for interference or overload, or add "
+            "a repeater",
+            around().roster.name(spec().device));
     }
     // One that is off may have been given another file since.
     if (around().now < lease().end()) status.watchdog = watchdog_.reported();
     status.in_charge = charge_.held();
     Lookout lookout(around().now);
-    status.vacant = around().last_receipt == never && may_take(lookout);
+    status.vacant = around().last_receipt == never && charge_.may_ask(lookout, has_way());
     const auto route = routes_.best(around().now, around().gateways);
     status.reachable = route && !may_be_fenced() && sent_.size() < max_unsettled && !awaits_opening();
+    if (charge_.held()) status.commands_per_second = commands_per_second();
     if (!rival().empty()) {
+        status.commands_per_second = rival_claim_.commands_per_second;
         status.budget_left = rival_claim_.budget_left;
         status.bound = rival_claim_.bound;
         // Only that controller sees the delays that a stricter pair waits for.
@@ -323,6 +324,22 @@ FlowStatus ValveFlow::status() const {
         }
     }
     return status;
+}
+
+void ValveFlow::explain_vacancy(FlowStatus& status) const {
+    const bool lacks_voters = charge_.lacks_voters();
+    if (!lacks_voters && !charge_.awaits_way(has_way())) return;
+    const std::vector<Address> missed = around().gateway_states.without_disk(around().now, around().gateways);
+    if (!missed.empty()) status.blame = missed.front();
+    const std::string device = around().roster.name(spec().device);
+    const std::string cure =
+        status.blame ? "bring back " + around().roster.name(*status.blame) : "let the gateways reach each other";
+    status.reason =
+        lacks_voters
+            ? fmt::format("too few gateways have a working disk that has caught up to grant {} to a controller: {}",
+                          device, cure)
+            : fmt::format("no gateway that answers has a way to {}, so this controller does not take it: {}", device,
+                          cure);
 }
 
 bool ValveFlow::is_heard_but_not_reached() const {
@@ -345,14 +362,14 @@ void ValveFlow::settle(Lookout& lookout) {
     // Gateways let no command live longer than the deadline in the lists.
     trips_ = watchdog_.is_too_short(lookout, listed());
     hand_over_again(lookout);
-    for (auto waiting = awaiting_bid_.begin(); waiting != awaiting_bid_.end();) {
+    for (auto waiting = awaiting_votes_.begin(); waiting != awaiting_votes_.end();) {
         if (!lookout.passed(receipt_due(*waiting))) {
             ++waiting;
             continue;
         }
         --around().commands_in_flight;
         dispatch(*waiting, false);
-        waiting = awaiting_bid_.erase(waiting);
+        waiting = awaiting_votes_.erase(waiting);
     }
     // An application may date a command before the one ahead of it.
     for (Sent& sent : sent_) {
@@ -401,7 +418,12 @@ void ValveFlow::on_admitted() {
     }
 }
 
-void ValveFlow::take_over() { insisting_until_ = around().now + insistence; }
+void ValveFlow::wind_up() {
+    if (!charge_.held() || is_handing_over()) return;
+    // A promise that stayed open would count each command that is turned down from now on as a miss.
+    if (!charge_.offer()) return close();
+    hands_over_by_ = around().now + (around().last_receipt - around().now) / 2;
+}
 
 bool ValveFlow::has_listened(Lookout& lookout) const {
     const Instant listening = around().gateways.listening_since(around().now);
@@ -410,75 +432,36 @@ bool ValveFlow::has_listened(Lookout& lookout) const {
 
 bool ValveFlow::may_be_fenced() const { return around().now < around().gateways.back_at() + shortest_listening; }
 
-bool ValveFlow::is_cut_off() const { return !around().gateways.all_answered(around().now - valve_memory); }
-
-bool ValveFlow::has_lost_sight() const { return around().now > std::max(took_charge_, lease().heard()) + notice; }
-
 bool ValveFlow::has_way() const {
     const Instant now = around().now;
     const auto is_usable = [&](const GatewayLink& link) {
-        return link.ready && link.answering(now) && link.lag.least(Direction::down) <= spec().deadline;
+        return link.working(now) && link.lag.least(Direction::down) <= spec().deadline;
     };
     return routes_.any_from(now, around().gateways.with_link(is_usable));
 }
 
-bool ValveFlow::hears_enough_gateways() const {
-    const Instant now = around().now;
-    const auto is_heard = [&](Address gateway) {
-        return around().gateways.listening_since(now, gateway) <= now - shortest_listening;
-    };
-    return around().gateways.quorum().is_majority(is_heard) || routes_.any_from(now, is_heard);
-}
-
-bool ValveFlow::may_take(Lookout& lookout) const {
-    if (charge_.held() || around().observer() || !around().gateways.serve(around().now)) return false;
-    // It could not move the valve, and would only oust the controller that can as the split heals.
-    if (!hears_enough_gateways()) return false;
-    const Duration long_wire = around().gateways.long_wire();
-    const bool may = is_primary() || lookout.passed(around().started + standby_courtesy + 2 * long_wire);
-    const Instant listening_since = around().gateways.listening_since(around().now);
-    return insisting() ? has_listened(lookout)
-                       : may && charge_.vacant(lookout, listening_since, around().others, long_wire);
-}
-
-bool ValveFlow::has_let_a_primary_go_first(Lookout& lookout) const {
-    return is_primary() || insisting() ||
-           lookout.passed(opened() + opening_courtesy + 2 * around().gateways.long_wire());
-}
-
 void ValveFlow::review_charge(Lookout& lookout) {
-    const bool wanted = is_wanted();
-    // After a break, the gateways come back one by one.
-    const bool is_settled = around().gateways.listening_since(around().now) <= around().now - valve_memory;
-    if (may_have_restarted_ && (is_settled || !is_cut_off())) {
-        may_have_restarted_ = false;
-        charge_.on_restart(is_cut_off());
-    }
-    // It has gone on in a new term, and gateways keep only the checkpoint of the highest.
-    if (charge_.held() && std::exchange(reached_, charge_.next_serial()) != charge_.next_serial()) save();
-    if ((wanted || !awaiting_bid_.empty()) && may_take(lookout) && has_let_a_primary_go_first(lookout)) {
-        // One that insists is in no race.
-        if (insisting() || around().bids.contend(spec().id, lookout)) take_charge();
-    } else {
-        around().bids.withdraw(spec().id);
-        // Until then, it might only have believed that it had the valve.
-        if (insisting() && charge_.held() && has_listened(lookout)) insisting_until_ = long_ago;
-    }
+    const bool needs_it = is_wanted() || !awaiting_votes_.empty();
+    if (charge_.review(lookout, {needs_it, !charge_.held() && has_way(), opened()})) take_charge();
     const bool expected = expects_gain_;
-    if (expected && !around().bids.stands(spec().id)) end_wait_for_bid(lookout);
-    if (!wanted) {
+    if (expected && !charge_.is_asking()) end_wait_for_votes(lookout);
+    if (is_handing_over() && (!is_open() || !charge_.held() || lookout.passed(hands_over_by_))) {
+        hands_over_by_ = never;
+        close();
+    }
+    if (!is_wanted() && awaiting_votes_.empty() && !is_handing_over()) {
+        if (charge_.held()) around().checkpoint_awaited = true;
         charge_.release();
-        insisting_until_ = long_ago;
     }
     if (std::exchange(told_in_charge_, charge_.held()) != charge_.held()) {
-        around().notices.emplace_back(ChargeChange{spec().id, charge_.held()});
+        around().notices.emplace_back(ChargeChange{spec().id, charge_.held(), last_obeyed_});
         gain_untold_ = charge_.held() && !expected;
     }
 }
 
-void ValveFlow::end_wait_for_bid(Lookout& lookout) {
+void ValveFlow::end_wait_for_votes(Lookout& lookout) {
     expects_gain_ = false;
-    for (const Sent& command : std::exchange(awaiting_bid_, {})) {
+    for (const Sent& command : std::exchange(awaiting_votes_, {})) {
         --around().commands_in_flight;
         dispatch(command, charge_.held());
     }
@@ -497,13 +480,9 @@ void ValveFlow::take_charge() {
         inherit_ledger(saved);
         predecessor_.reset();
     }
-    charge_.take(around().now <= around().gateways.majority_answered() + valve_memory);
-    may_have_restarted_ = false;
+    charge_.take();
     took_charge_ = around().now;
     downlink_.start();
-    rival_stranded_since_ = never;
-    around().bids.withdraw(spec().id);
-    insisting_until_ = long_ago;
     reached_ = charge_.next_serial();
     save();
 }

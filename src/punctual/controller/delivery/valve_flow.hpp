@@ -9,6 +9,7 @@
 #include "punctual/controller/flow.hpp"
 #include "punctual/controller/promise/miss_window.hpp"
 #include "punctual/controller/standby/accounts.hpp"
+#include "punctual/core/fading_rate.hpp"
 
 namespace punctual::control {
 
@@ -16,11 +17,14 @@ namespace punctual::control {
 /// so the window is kept exactly, at any rate of sending.
 class ValveFlow final : public Flow {
 public:
-    ValveFlow(Surroundings& around, const FlowSpec& spec) : Flow(around, spec), charge_(around.config.instance) {}
+    ValveFlow(Surroundings& around, const FlowSpec& spec) : Flow(around, spec), charge_(around, spec.id) {}
 
     /// One that `is_unsound` is not sent, and counts as a miss.
     void send(CommandId id, const Payload& payload, Instant issued, bool is_unsound);
-    void take_over();
+    void take_over() { charge_.insist(); }
+    /// See `Controller::wind_up`.
+    void wind_up();
+    [[nodiscard]] bool is_handing_over() const { return hands_over_by_ != never; }
     /// The application is being told that it has the valve, or has just asked for it.
     void on_gain_known();
     /// The valve is held, but its commands are turned down until the application knows that.
@@ -30,7 +34,10 @@ public:
     void on_proof(const Proof& proof) override;
     void on_checkpoint(const wire::Checkpoint& checkpoint) override;
     void on_route(Address gateway, const wire::RouteDown& route) { routes_.on_route(around().now, gateway, route); }
-    void on_fence(Serial next_serial) { charge_.on_fence(around().now, next_serial); }
+    void on_fence(Serial next_serial) { charge_.on_serial(next_serial); }
+    /// The valve has sent a receipt for this command of any controller.
+    void on_confirmed(Serial serial, const ConfirmedCommand& command);
+    void on_owner(const wire::Owner& owner) { charge_.on_owner(owner); }
     void on_watchdog(Instant at, Duration watchdog) { watchdog_.on_report(at, watchdog); }
     void on_replaced() override;
     void on_claim(const std::string& controller, const wire::Claim& claim);
@@ -78,22 +85,14 @@ private:
 
     /// It is open, and no planned exit has begun.
     [[nodiscard]] bool is_wanted() const { return is_open() && around().last_receipt == never; }
-    [[nodiscard]] bool is_primary() const { return around().config.role == ControllerRole::primary; }
-    [[nodiscard]] bool insisting() const { return around().now < insisting_until_; }
     /// Whether it would have heard another controller's claims by now.
     bool has_listened(Lookout& lookout) const;
     /// Whether another controller may have taken the valve unheard, and the valve might obey this one all the same.
     [[nodiscard]] bool may_be_fenced() const;
-    /// Whether there is a gateway through which another controller could take the valve unheard.
-    [[nodiscard]] bool is_cut_off() const;
-    /// Since the takeover, the valve has had the silence in which to obey another controller and then restart.
-    [[nodiscard]] bool has_lost_sight() const;
     /// A gateway that answers, and can store receipts, has a way to the valve.
     [[nodiscard]] bool has_way() const;
-    /// It has been listening to a majority of the gateways, or to one that has a way to the valve.
-    [[nodiscard]] bool hears_enough_gateways() const;
-    bool may_take(Lookout& lookout) const;
-    bool has_let_a_primary_go_first(Lookout& lookout) const;
+    /// Says why no controller has the valve, if it is the gateways that keep this one from taking it.
+    void explain_vacancy(FlowStatus& status) const;
     void review_charge(Lookout& lookout);
     void take_charge();
     /// See `ControllerConfig::sends_openings`.
@@ -103,8 +102,8 @@ private:
     void on_answer(const Proof& answer);
     [[nodiscard]] bool is_heard_but_not_reached() const;
     void set_unreadable(bool unreadable);
-    /// Sends the commands that have waited for a bid, or turns them down if it has failed.
-    void end_wait_for_bid(Lookout& lookout);
+    /// Sends the commands that have waited for the gateways' votes, or turns them down if those have gone to another.
+    void end_wait_for_votes(Lookout& lookout);
     void leave_unsent(const Sent& command, DropReason reason, std::string_view why);
     void dispatch(Sent command, bool in_charge);
     /// Gives the command to a gateway, or ends it as not sent. Returns false if it waits for one that restarts.
@@ -122,6 +121,7 @@ private:
     std::optional<RoutesDown::Choice> review_route();
     void end(Sent& command, CommandOutcome outcome, std::string_view why);
     void report(const Sent& command, CommandOutcome outcome, std::string_view why);
+    [[nodiscard]] double commands_per_second() const { return 1000 * sent_rate_.at(around().now); }
     [[nodiscard]] bool in_doubt(const Sent& next) const;
     [[nodiscard]] Instant receipt_due(const Sent& command) const;
 
@@ -129,17 +129,20 @@ private:
     bool told_in_charge_ = false;
     bool gain_untold_ = false;
     bool unreadable_ = false;  ///< The valve says that it can't open its commands.
-    /// The application has opened a vacant valve, and may command it at once. Those commands wait for the bid.
+    /// The application has opened a vacant valve, and may command it at once. Those commands wait for the votes.
     bool expects_gain_ = false;
-    std::vector<Sent> awaiting_bid_;
-    Instant insisting_until_ = long_ago;
+    std::vector<Sent> awaiting_votes_;
+    Instant hands_over_by_ = never;  ///< Set while a planned exit waits for another controller to take the valve.
     RoutesDown routes_;
     DownlinkLease downlink_;
     WatchdogNews watchdog_;
     bool trips_ = false;                ///< Its watchdog is too short for its row.
     std::uint8_t hops_up_ = UINT8_MAX;  ///< That its receipts take.
     std::deque<Sent> sent_;             ///< From the oldest that has not ended, by serial.
+    FadingRate sent_rate_{3s};
     Serial last_confirmed_ = 0;
+    Serial last_obeyed_serial_ = 0;
+    std::optional<ConfirmedCommand> last_obeyed_;  ///< Of any controller's commands.
     Instant readable_again_ = long_ago;  ///< When `unreadable_` ended, unless the flow has been admitted since.
     Instant last_issued_ = long_ago;
     Instant last_missed_issued_ = long_ago;
@@ -155,10 +158,7 @@ private:
     std::string rival_name_;
     wire::Claim rival_claim_;
     Instant rival_heard_ = long_ago;
-    Instant rival_stranded_since_ = never;  ///< Since when it has had no way to the valve, while this one has had one.
     Instant took_charge_ = long_ago;
-    std::optional<std::uint16_t> life_;  ///< Of the valve, as in `BootReport`.
-    bool may_have_restarted_ = false;    ///< And `charge_` has yet to be told.
 };
 
 }  // namespace punctual::control

@@ -19,13 +19,18 @@ bool Others::on_word(Address gateway, const std::vector<std::uint64_t>& stopped)
     return true;
 }
 
-void Others::on_claims(Instant now, std::uint64_t controller) {
+bool Others::is_repeat(std::uint64_t controller, std::uint64_t number) const {
+    const auto found = heard_.find(controller);
+    return found != heard_.end() && found->second.number == number;
+}
+
+void Others::on_claims(Instant now, std::uint64_t controller, std::uint64_t number) {
     // A gateway that still means it says so again in its next pulse.
     for (auto& [gateway, stopped] : stopped_) std::erase(stopped, controller);
     const auto [place, added] = heard_.try_emplace(controller, Heard{now, now});
     Heard& heard = place->second;
     if (added || heard.gone) ++version_;
-    heard = {heard.first, now};
+    heard = {heard.first, now, std::max(heard.number, number)};
     if (heard_.size() > most_others)
         heard_.erase(std::ranges::min_element(heard_, {}, [](const auto& each) { return each.second.last; }));
 }
@@ -57,10 +62,6 @@ bool Others::ran_after(std::uint64_t controller, Instant since) const {
 bool Others::gone(std::uint64_t controller) const {
     const auto found = heard_.find(controller);
     return found != heard_.end() ? found->second.gone : listened_;
-}
-
-bool Others::any_heard_since(Instant since) const {
-    return std::ranges::any_of(heard_, [since](const auto& each) { return each.second.last >= since; });
 }
 
 bool Others::all_gone() const {

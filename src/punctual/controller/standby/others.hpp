@@ -15,7 +15,9 @@ public:
     /// Takes a gateway's whole list of those whose links closed while they were talking and saving. Returns true if it
     /// has changed.
     bool on_word(Address gateway, const std::vector<std::uint64_t>& stopped);
-    void on_claims(Instant now, std::uint64_t controller);
+    /// Whether that controller's `Claims` of this number were its last to come.
+    [[nodiscard]] bool is_repeat(std::uint64_t controller, std::uint64_t number) const;
+    void on_claims(Instant now, std::uint64_t controller, std::uint64_t number);
     /// Call it at each beat. Since `listening_since`, every running controller's claims have been getting through.
     /// Returns true if anything has changed.
     bool review(Instant now, Instant listening_since);
@@ -31,7 +33,6 @@ public:
     [[nodiscard]] bool all_gone() const;
     /// It has listened for long enough to have heard every controller that runs.
     [[nodiscard]] bool knows_all() const { return listened_; }
-    [[nodiscard]] bool any_heard_since(Instant since) const;
     /// Grows whenever an answer of this class may have changed.
     [[nodiscard]] std::uint64_t version() const { return version_; }
 
@@ -39,6 +40,7 @@ private:
     struct Heard {
         Instant first;
         Instant last;
+        std::uint64_t number = 0;
         bool gone = false;
     };
 

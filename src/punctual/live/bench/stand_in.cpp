@@ -41,6 +41,27 @@ void StandIn::set(const std::vector<PayloadFormat>& flows) {
     for (const auto& [id, format] : fresh) add(format);
 }
 
+void StandIn::continue_from(FlowId flow, const Payload& payload) {
+    for (Beat& beat : beats_) {
+        if (beat.format.flow().id != flow) continue;
+        const Values values = beat.format.unpack(payload);
+        beat.start = values.fault.empty() ? values.numbers : std::vector<double>{};
+        beat.started = net::machine_now();
+    }
+}
+
+Payload StandIn::next_of(const Beat& beat, net::MachineTime now) {
+    constexpr Duration ramp = 20s;
+    Payload wave = waves_at(now, beat.format);
+    if (beat.start.size() != beat.format.variables().size() || now >= beat.started + ramp) return wave;
+    std::vector<double> numbers = beat.format.unpack(wave).numbers;
+    for (std::size_t i = 0; i < numbers.size(); ++i) {
+        numbers[i] = std::lerp(beat.start[i], numbers[i], to_seconds(now - beat.started) / to_seconds(ramp));
+        if (traits_of(beat.format.variables()[i].type).whole) numbers[i] = std::round(numbers[i]);
+    }
+    return beat.format.pack(numbers);
+}
+
 void StandIn::add(const PayloadFormat& format) {
     const FlowSpec& flow = format.flow();
     Beat& beat = beats_.emplace_back();
@@ -50,7 +71,7 @@ void StandIn::add(const PayloadFormat& format) {
         beat.due += ((now - beat.due) / flow.period + 1) * flow.period;
         beat.timer->set(beat.due);
         // Limits such as 0.2 to 0.8 leave an integer no value.
-        const Payload payload = waves_at(now, beat.format);
+        const Payload payload = next_of(beat, now);
         if (flow.direction == Direction::up || beat.format.refusal(payload).empty()) send_(flow.id, payload);
     });
     const Duration phase = Random(host::random_value<std::uint64_t>()).between(0us, flow.period);

@@ -21,14 +21,19 @@ public:
     StandIn(net::Loop& loop, Send send) : loop_(loop), send_(std::move(send)) {}
     /// Flows that are as they were keep their beat.
     void set(const std::vector<PayloadFormat>& flows);
+    /// The flow's next messages begin at these values, and reach its wave over some seconds.
+    void continue_from(FlowId flow, const Payload& payload);
 
 private:
     struct Beat {
         PayloadFormat format;
         net::MachineTime due;
         std::optional<net::Timer> timer;
+        std::vector<double> start;  ///< From `continue_from`.
+        net::MachineTime started;
     };
 
+    static Payload next_of(const Beat& beat, net::MachineTime now);
     void add(const PayloadFormat& format);
 
     net::Loop& loop_;

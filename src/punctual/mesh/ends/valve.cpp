@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "punctual/core/term.hpp"
 #include "punctual/core/valve_verdict.hpp"
 
 namespace punctual::mesh {
@@ -145,7 +144,7 @@ bool Valve::repeats_opening(const Message& command) const {
 }
 
 void Valve::answer_opening(Instant now, const Message& opening) {
-    if (opening.unvouched && term_of(opening.serial) != obeyed_term_) return refuse_term(now, opening);
+    if (!is_in_order(opening)) return context_.drops.on_drop(flow_.id, DropReason::fenced);
     if (now > opening.expires) return context_.drops.on_drop(flow_.id, DropReason::late_at_handover);
     obeyed_term_ = term_of(opening.serial);
     reporter_.send_heartbeat(now, next_serial_, {.verdict = opening_answered}, {.urgent = opening.urgent});
@@ -184,22 +183,11 @@ bool Valve::waits_for_flash() const { return !waiting_.empty() && next_fence_ ==
 
 bool Valve::is_in_order(const Message& command) const {
     // A flash that has been restored looks intact, though it has forgotten later controllers.
-    if (command.unvouched && term_of(command.serial) != obeyed_term_) return false;
-    return may_follow(next_serial_, command.serial);
-}
-
-void Valve::refuse_term(Instant now, const Message& command) {
-    context_.drops.on_drop(flow_.id, DropReason::fenced);
-    // A serial beyond its term tells a controller of any release to take the valve again. That also shuts the present
-    // controller out, so one that is at work keeps its round.
-    if (watchdog_at_ == never || may_follow(next_serial_, command.serial))
-        next_serial_ = std::max(next_serial_, first_serial_of(term_of(command.serial) + 1));
-    reporter_.hurry(now);
+    return !command.unvouched || term_of(command.serial) == obeyed_term_;
 }
 
 void Valve::hand_over(Instant now, const Command& command, Fence fence) {
-    if (!is_in_order(command)) return refuse_term(now, command);
-    if (fence == Fence::failed) return context_.drops.on_drop(flow_.id, DropReason::fenced);
+    if (!is_in_order(command) || fence == Fence::failed) return context_.drops.on_drop(flow_.id, DropReason::fenced);
     const bool takes_over = fence == Fence::written;
     if (takes_over) {
         now = clock_.since(now);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "punctual/core/fading_rate.hpp"
+#include "punctual/core/term.hpp"
 #include "punctual/mesh/device.hpp"
 #include "punctual/mesh/ends/fail_safe_log.hpp"
 #include "punctual/mesh/ends/guess_ration.hpp"
@@ -11,9 +12,9 @@
 namespace punctual::mesh {
 
 /// Where one flow's commands leave the mesh, and their last guard. It hands over a command only if its tag is right,
-/// its deadline has not passed, and its serial is above every earlier one. It alone puts controllers in order: it obeys
-/// the first term of each round that reaches it, which fences all others up to that round. The flash keeps the fence
-/// through a restart, after which a controller goes on only if it hears every gateway, or takes the valve again.
+/// its deadline has not passed, and its serial is above every earlier one. That fences each controller that has been
+/// replaced. The flash keeps the fence through a restart, after which a controller goes on only with a majority of the
+/// gateways.
 class Valve {
 public:
     Valve(Instant now, const FlowSpec& flow, Instant device_started, const EndContext& context,
@@ -48,7 +49,6 @@ private:
     void set_verdict(Instant now, Verdict verdict);
     /// Whether its controller is sure to be no earlier than any that the valve has obeyed.
     [[nodiscard]] bool is_in_order(const Message& command) const;
-    void refuse_term(Instant now, const Message& command);
     /// Whether the command is an opening of the term that the valve has already taken up. It uses no serial.
     [[nodiscard]] bool repeats_opening(const Message& command) const;
     void answer_opening(Instant now, const Message& opening);
@@ -81,7 +81,7 @@ private:
     Serial fence_;                      ///< What the flash holds.
     std::optional<Serial> next_fence_;  ///< What it is still writing.
     Instant woken_at_;
-    std::optional<Serial> obeyed_term_;   ///< The last since the start.
+    std::optional<Term> obeyed_term_;     ///< The last since the start.
     std::vector<Command> waiting_;        ///< In order of serial.
     std::uint8_t receipts_priority_ = 0;  ///< They rank as the last command did.
     Tenure receipts_tenure_ = Tenure::single;

@@ -76,10 +76,20 @@ class GatewayStatus:
 
 
 @dataclass(frozen=True, slots=True)
+class ConfirmedCommand:
+    """A command, of any controller, that its valve obeyed `age` seconds before this was handed to the program."""
+    value: float
+    values: dict[str, float] = field(hash=False)
+    age: float
+
+
+@dataclass(frozen=True, slots=True)
 class ChargeChange:
     """This connection has taken a valve over, or has lost it to another controller."""
     flow: str
     in_charge: bool
+    last_confirmed: ConfirmedCommand | None = None
+    """Go on from this, so as not to step the valve. None if that has failed safe since, or if it is not known."""
 
 
 @dataclass(frozen=True, slots=True)

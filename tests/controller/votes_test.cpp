@@ -11,10 +11,10 @@ using ::testing::Each;
 using ::testing::ElementsAre;
 using ::testing::Field;
 
-struct Bids : testing::Test, Bench {
+struct Votes : testing::Test, Bench {
     std::vector<Seat*> seats;
 
-    Bids() { wire_lag = 5ms; }
+    Votes() { wire_lag = 5ms; }
     static bool in_charge(const Seat* seat) { return seat->running && seat->controller.status(valve).in_charge; }
     /// Returns how long it took until one had the valve. At no time may two have it.
     Duration watch_for(Duration span) {
@@ -35,13 +35,13 @@ struct Bids : testing::Test, Bench {
     static auto outcome(CommandOutcome expected) { return Field(&CommandResult::outcome, expected); }
 };
 
-TEST_F(Bids, OfPrimariesThatOpenAValveAtTheSameMomentOneGetsItInTwoRoundTrips) {
+TEST_F(Votes, OfPrimariesThatOpenAValveAtTheSameMomentOneGetsItInTwoRoundTrips) {
     add_primaries(4);
     for (Seat* seat : seats) seat->controller.open(valve);
     EXPECT_LE(watch_for(1s), 2 * wire_lag + 1ms);
 }
 
-TEST_F(Bids, OfStandbysBesideControllersOfOtherLoopsOneTakesOverAtOnce) {
+TEST_F(Votes, OfStandbysBesideControllersOfOtherLoopsOneTakesOverAtOnce) {
     for (int i = 0; i < 3; ++i) add({level});
     Seat& primary = add({valve});
     run_for(2s);
@@ -51,7 +51,7 @@ TEST_F(Bids, OfStandbysBesideControllersOfOtherLoopsOneTakesOverAtOnce) {
     EXPECT_LE(watch_for(1s), 600ms + 3 * wire_lag);
 }
 
-TEST_F(Bids, HaveOneWinnerWhateverTheirTimingAndWhicheverMajorityEachReaches) {
+TEST_F(Votes, HaveOneWinnerWhateverTheirTimingAndWhicheverMajorityEachReaches) {
     add_primaries(3);
     Random random(3);
     for (int round = 0; round < 60; ++round) {
@@ -71,14 +71,17 @@ TEST_F(Bids, HaveOneWinnerWhateverTheirTimingAndWhicheverMajorityEachReaches) {
     }
 }
 
-TEST_F(Bids, HaveOneWinnerAmongControllersThatShareAMinority) {
-    gateways[1].running = gateways[2].running = false;
+TEST_F(Votes, OfAMinorityGiveTheValveToNobody) {
     add_primaries(2);
+    gateways[1].running = gateways[2].running = false;
     for (Seat* seat : seats) seat->controller.open(valve);
-    EXPECT_LT(watch_for(1s), 20ms);
+    seats[0]->controller.take_over(valve);
+    EXPECT_EQ(watch_for(5s), 5s);
+    gateways[1].running = true;
+    EXPECT_LT(watch_for(2s), 1200ms);
 }
 
-TEST_F(Bids, OfAControllerThatIsPausedBeforeItsEchoesLapse) {
+TEST_F(Votes, ForAControllerThatIsPausedBeforeItHearsThemLapse) {
     add_primaries(2);
     for (Duration pause = 100ms; pause < 1200ms; pause += 50ms) {
         for (Seat* seat : seats) seat->controller.close(valve);
@@ -93,15 +96,12 @@ TEST_F(Bids, OfAControllerThatIsPausedBeforeItsEchoesLapse) {
     }
 }
 
-// The rival's echoes are held up, so it neither wins nor withdraws.
-TEST_F(Bids, ThatStayUndecidedHoldNoResultBack) {
+TEST_F(Votes, ThatStayUndecidedHoldNoResultBack) {
     add_primaries(1);
-    repeat(11, 100ms, [&](int beat) {
-        tell(wire::Claims{.controller = "rival", .instance = 900, .number = beat + 1U, .bids = {valve}});
-        if (beat > 0) return;
-        seats[0]->controller.open(valve);
-        seats[0]->controller.send(valve, payload_of(0), now);
-    });
+    for (FakeGateway& gateway : gateways) gateway.sync_time = 1500ms;
+    seats[0]->controller.open(valve);
+    seats[0]->controller.send(valve, payload_of(0), now);
+    run_for(1100ms);
     EXPECT_THAT(seats[0]->results, ElementsAre(outcome(CommandOutcome::not_sent)));
     run_for(2s);
     EXPECT_TRUE(seats[0]->controller.status(valve).in_charge);
@@ -109,7 +109,47 @@ TEST_F(Bids, ThatStayUndecidedHoldNoResultBack) {
     EXPECT_TRUE(seats[0]->controller.history_kept());
 }
 
-TEST_F(Bids, HoldTheCommandsThatFollowAnOpeningAtOnce) {
+TEST_F(Votes, CountOnlyOnceAMajorityHasThemOnDisk) {
+    add_primaries(1);
+    gateways[1].sync_time = 300ms;
+    gateways[2].sync_time = 2s;
+    seats[0]->controller.open(valve);
+    EXPECT_NEAR(to_ms(watch_for(1s)), 305, 2);
+}
+
+// As the Modbus server does for a valve that is written to every few seconds.
+TEST_F(Votes, LeaveAValveThatIsOpenedForEachCommandItsTermUnlessAnotherCameBetween) {
+    add_primaries(2);
+    std::vector<Term> terms;
+    for (const int turn : {0, 0, 0, 1, 0, 0}) {
+        Controller& controller = seats[turn]->controller;
+        controller.on_wakeup(now);
+        controller.open(valve);
+        command(*seats[turn]);
+        controller.close(valve);
+        run_for(1s);
+        ASSERT_EQ(seats[turn]->results.back().outcome, CommandOutcome::confirmed);
+        terms.push_back(term_of(next_serial[valve]));
+    }
+    EXPECT_THAT(terms, ElementsAre(1, 1, 1, 2, 3, 3));
+}
+
+TEST_F(Votes, AreForATermAboveTheSerialsThatTheGatewaysHaveNeverVotedOn) {
+    // As after an upgrade, whose checkpoints have the terms of an earlier release.
+    constexpr Serial old = (Serial{37} << 16 | 0x7abc) << 28;
+    checkpoints[valve] = {valve, old + 500};
+    add_primaries(1);
+    seats[0]->controller.open(valve);
+    command(*seats[0]);
+    run_for(100ms);
+    EXPECT_EQ(term_of(next_serial[valve]), term_of(old) + 1);
+    // As after the loss of every disk, when only the valve knows.
+    next_serial[valve] *= 2;
+    repeat(16, 250ms, [&](int) { command(*seats[0]); });
+    EXPECT_EQ(seats[0]->results.back().outcome, CommandOutcome::confirmed);
+}
+
+TEST_F(Votes, HoldTheCommandsThatFollowAnOpeningAtOnce) {
     add_primaries(2);
     for (Seat* seat : seats) {
         seat->controller.open(valve);
@@ -122,7 +162,7 @@ TEST_F(Bids, HoldTheCommandsThatFollowAnOpeningAtOnce) {
     EXPECT_EQ(gateways[0].commands.size(), 2);
 }
 
-TEST_F(Bids, OutlastAClosingForTheSakeOfACommand) {
+TEST_F(Votes, OutlastAClosingForTheSakeOfACommand) {
     add_primaries(1);
     Controller& controller = seats[0]->controller;
     controller.open(valve);
@@ -133,7 +173,7 @@ TEST_F(Bids, OutlastAClosingForTheSakeOfACommand) {
     EXPECT_FALSE(in_charge(seats[0]));
 }
 
-TEST_F(Bids, ThatNoGatewayEchoesEndTheirCommands) {
+TEST_F(Votes, ThatNeverComeEndTheirCommands) {
     add_primaries(1);
     for (FakeGateway& gateway : gateways) gateway.running = false;
     seats[0]->controller.open(valve);
@@ -143,7 +183,7 @@ TEST_F(Bids, ThatNoGatewayEchoesEndTheirCommands) {
     EXPECT_THAT(gateways, Each(Field(&FakeGateway::commands, testing::IsEmpty())));
 }
 
-TEST_F(Bids, AValveThatCanBeCommandedGetsItsCommandAtOnce) {
+TEST_F(Votes, AValveThatCanBeCommandedGetsItsCommandAtOnce) {
     Seat& seat = add({valve});
     std::set<CommandId> vouched;
     for (const bool running : {true, false, true}) {
