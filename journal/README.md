@@ -20,7 +20,7 @@ To see why the system has its shape, read these five first: [a schedule instead 
 
 - **The rules that admit and mark:** [a lease and three rules](status-core.md); [the rules in full, with proofs](status-proofs.md); [the allowance for `relapsing`](allowance.md); [marking within 2 s](warnings.md); [a slow sensor's proof of its path](path-proofs.md); [a valve's way down, and its escrow](downlink-lease.md); [the rules of 0.1.0](status-rules.md); [states that stay late](states-that-stay-late.md)
 - **Budgets across restarts:** [by majority](budgets-by-majority.md); [confirmed once synced](checkpoints-synced.md); [fetched once](checkpoints-once.md); [at ten plants](ten-plants.md); [judged by store id](custody-by-store-id.md); [assumed misses given back](assumed-misses.md)
-- **Who has a valve:** [fencing](fencing.md); [bids](bids.md); [where a fence is kept](fences-with-the-boot-count.md)
+- **Who has a valve:** [a majority grants it](valve-ownership.md), which replaced [rounds and ranks](fencing.md) and [bids](bids.md); [where a fence is kept](fences-with-the-boot-count.md)
 - **A mark's reason:** [cause and blame](blame.md)
 
 ## Gateways and disks

@@ -1,5 +1,7 @@
 # A controller bids for a valve before it takes it
 
+**Replaced** by [a term that a majority grants](valve-ownership.md). The tests named here went with the design.
+
 ## The problem
 A controller took a vacant valve, told its application, and only then claimed it. Timed turns kept most rivals apart, but not
 [two standbys beside a third controller](bugs/two-standbys-both-take-the-valve.md), nor [two that open a valve together](bugs/both-controllers-take-a-newly-opened-valve.md). Both then got `on_charge`.

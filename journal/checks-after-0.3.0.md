@@ -27,7 +27,7 @@ All but the first two come from reading.
 
 ## Leads that may stop a loop
 
-- With some wires cut for good, a valve got nothing for up to 13 s, in 2 of 21 drawn cases.
+- With some wires cut for good, a valve got nothing for up to 13 s, in 2 of 21 drawn cases. [Tried again](valve-ownership.md#wires-that-are-cut-for-good), it is under 1.5 s.
 - A new plant on which only two of four gateways had ever run delivered nothing for 115 s (seen once).
 - A plant of four gateways confirmed no `send` in its first 90 s (seen once; two rigs may have shared a port).
 - A gateway with a shorter history fetches and discards its peers' older rows at every start.

@@ -1,5 +1,7 @@
 # Who is in charge of a valve
 
+**Replaced** by [a term that a majority grants](valve-ownership.md). The tests named here went with the design.
+
 A standby has to take over within 1 s, an old primary must not take the valve back, and two halves of a partition can
 each serve a controller. Only the first of these options was built; the others were rejected on paper.
 

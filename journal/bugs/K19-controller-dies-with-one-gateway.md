@@ -8,6 +8,6 @@ Found by a review of the code, by a model.
 
 **Fix.** It takes two. One gateway alone is never ready, so it is no better place for devices. Serving on while a majority is in reach was left out: it would keep devices from a controller that lives on with the minority.
 
-**Cost.** A controller that dies with two gateways still stops the rest from serving for 15 to 20 s (`cut-primary-silences-sound-cells.md`).
+**Later.** A controller that died with two gateways still stopped the rest from serving for 15 to 20 s. For gateways in a majority [that is now 5 s](../valve-ownership.md#a-controller-that-dies-with-two-gateways).
 
 **Test.** `Serving.NoneWithdrawsWhenTheControllerDiesWithOneGateway`.
