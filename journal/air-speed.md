@@ -51,3 +51,7 @@ The profile is flat, and mostly cache misses. They are also why a frame costs ov
 the air's data there grows only linearly. Before the last step, a 21 s run with a 6 s alarm took 264 s there against 13 s on Marrowind:
 24 times as long in the air and 16 times in the mesh. Running one region of the site for a few hundred microseconds at a time would keep
 the cache warm for both, but needs a bound on how soon regions affect each other, and the radio's is one turn of 192 µs.
+
+## Details that the manual leaves out
+
+For hundreds of devices on the air's own machine, `net::local_connector(loop, "state/air/air.sock")` from `punctual/net/local_socket.hpp` saves the cost of TLS.

@@ -62,3 +62,10 @@ The scoreboard's 17 small and drawn sites, one run each. The second row also has
 | b99101cf | 0.877 | 0.986 | 0.806 | 0 |
 
 Nine sites lost share and two gained. The worst went from 0.583 to 0.548, and gives 0.53 to 0.68 over five seeds. So a cost of half a point is possible, and its cause was not found. On that site, the mean of those seeds is 0.577 with the naming of gaps and 0.574 without.
+
+## Details that the manual leaves out
+
+- After a forged acknowledgement, the receiver names the gap in the frame numbers once it hears the sender again.
+- A device that forged beacons have drawn away returns to its plan seconds after its parent does.
+- A replayed reading or receipt passes for a sign of life only at a gateway that has had no later one.
+- During a flood of bad tags, only the likeliest key and terms are tried.

@@ -81,3 +81,5 @@ as `good`. A message's expiry does not help, as the broker counts it from when i
   A flow stays `none` if its units or values have changed, or if its value is needed from history and is over an hour overdue or may not be the last.
 - Just before an admission, MQTT sends the status that it ends once more, with a `valid_until_ms` that has passed. The broker keeps that for up to 2 s.
 - On a narrow link, a status may expire before its repeat comes. A reading's quality is as of the broker's answer to the probe.
+
+Readings that still wait for a Python program when it ends are charged to the next controller.

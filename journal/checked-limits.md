@@ -68,3 +68,16 @@ The reader is again a model that wrote none of this, and its designs are on pape
 | [No design catches a short stall of the broker](bugs/known-k16-stale-good-after-broker-stall.md) | Holds | The bridge can't change what it has sent, and MQTT's expiry is in whole seconds. Longer stalls can still be caught, as that file says |
 | [The first Modbus write to a slow flash](bugs/modbus-first-write-lost-on-a-slow-flash.md) | Not claimed, and would fail | No design moves the valve within D if the fence's sync begins with the write and outlasts D. But the server could send an opening, and answer with an exception until the valve has reported, so that no accepted write is lost |
 | [Equal readings](bugs/reading-twice-after-clock-step.md), and [a move under 0.3.0](bugs/rehearsal-renews-the-real-plant.md) | Not claimed | Each file names a design that would do, and its price |
+
+## Details that the manual leaves out
+
+These are the rarest limits of the fault model in full. A **witness** is a gateway, or a client with the right to command that runs on or keeps its folder, that saw the later state.
+
+| limit | reason |
+|---|---|
+| Synced writes must last, and backups must be restored as copies. Disks that are rolled back in place with no witness can silently lack rows, refill a budget and serve a revoked client | They look like disks that were switched off. So does any backup of 0.1.0 |
+| With no witness, a gateway that starts from its first folder founds a new plant if every disk that has run is gone | No remaining gateway's disk shows that they ran |
+| A first gateway that never ran counts as a lost disk once it has a later folder, unless `provision --never-ran` names it. That can spend every budget, and make history warn | It may have run out of the others' reach |
+| Another plant's store of 0.1.0 is adopted if it is in place at the upgrade, and no peer has one of this plant's | It names no plant |
+| History's dates are as right as most gateways' clocks. If no witness saw those be wrong, a loss is not reported at the dates that its rows bore | There is no other source of the time |
+| A transmitter that is replaced without its `.boot` file has one row for two equal readings, if a step of the clocks could explain their dates | Its serial numbers repeat |

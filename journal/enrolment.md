@@ -32,3 +32,6 @@ After every machine was replaced, all must have saved the table once. Offers gro
 ## Details that the manual leaves out
 
 `--never-ran` holds until the next `provision` or `apply`, and is refused once a gateway has been added, renamed or removed.
+
+A gateway that was added or renamed counts as one of a reading's two disks only once two others have met it, or all others. Otherwise its loss could go unnoticed.
+Once a plant has run, `provision` and `apply` put the file `founded` in each gateway's folder, unless `--never-ran` names it. If all gateways then start with blank disks, the whole past is a possible loss.

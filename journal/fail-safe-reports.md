@@ -38,3 +38,7 @@ from 15 s before the span, and a reading is `good` only if both agree. The answe
 - Actions wait in the valve's memory. If it loses power while it is cut off, they are lost, and history has only the action of its next start. A write to flash would keep the fact, but a valve has no clock that would keep the time.
 - A valve remembers 64. Beyond that, history says how many may be missing.
 - A value of over 16 bytes, less its trailing zeros, may not fit the message. The row then has none.
+
+## Details that the manual leaves out
+
+History may leave out a fail-safe value of over 16 bytes.

@@ -22,3 +22,8 @@ A term has 36 bits, so a flag and a count of 27 fit beside it.
 **Left.** A valve that loses its `.boot` file loses its fence, as new hardware does. Withholding its commands until the count is set would stop the valve, and the fence would still be gone.
 
 **Tests.** `LostFence.*`, `BootCounterFile.*`, and the upgrades in `test_install.py`.
+
+## Details that the manual leaves out
+
+With several valves, a `BootCounter` without `read_fence` and `write_fence` can cost one of them its controller's charge for a moment after a restart. Without `write_fence_soon`, watchdogs wait for a slow flash.
+While `write` throws, a running sensor drops the readings that need it, and is marked. `prepare` lets it write in the background.

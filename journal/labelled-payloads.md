@@ -51,3 +51,9 @@ Clients of 0.3.0 skip the label, and misread as they did. The rule that a size k
 **Tests.** `ChangingValues.*` edits rows at random with clocks up to two days wrong, while the device's file and the program's formats lag. It checks the library, the process image, MQTT,
 the valve and three kinds of history. Python and the page call the same `unpack`. Also `ChangedUnits.*` and `Revisions.*`.
 Of 200 swarm seeds at edb800d4, 68 drew old files. None broke one of the four promises, beyond what the fault model excuses. Two of the 68 left a flow marked after the faults, as did two of the other 132. Those were not traced.
+
+## Details that the manual leaves out
+
+A stored row has its payload's meaning and the `min` and `max` of its time. Bits 8 to 11 of its `code` say which of those follow it.
+
+A row from a device with an old file has that file's units, and is a fault. Rows of 0.3.0 and before name no units. If their flow's units were changed under that release, history gives their numbers alone, as faults that say so.

@@ -103,3 +103,6 @@ process and 12 of its deputy while both ran. The audit passed.
 - `apply` keeps a row that a controller edits meanwhile. A gateway that was off learns of a change when it returns. `apply --json` lists the settings that wait for a restart as `needs_restart`.
 - A flow also gets its old row back if a sensor's controller keeps the old <D, q>, or `apply` is killed. If `apply`'s machine dies, the next `apply` goes on with the trial, and a start of the plant ends it.
 - A valve that would be commanded too seldom for its watchdog gets the longer watchdog first, and the rest of the edit once it reports that.
+
+- A second `propose` before `on_directory` is allowed if it amends the first under a higher version.
+- Until a sensor has its new file, it is heard only while its deadline is among its flow's last three. A valve fails safe at once if `set_setup` removes its flow.

@@ -27,3 +27,8 @@ In the live test, a replaced gateway is heard again within 1.1 s of its start, w
 A sensor can't be mended from outside, since its serials would go back, and it has no wire to ask by. So its reports carry its count and life, and the
 gateways' record names it. A valve would work again by the rule above, but recorded commands might pass with its old epoch, so it is marked too. Counts and
 serials in a report have only the bytes that they need, which pays for the new fields.
+
+## Details that the manual leaves out
+
+A `.boot` file is synced ahead of its use, and its lock stops a second copy of the node on the same machine.
+Restoring a state folder takes the gateways' record of the counts back too. So `run` keeps a copy of the counts under `~/.local/state/punctual/`, as it does of numbers and revocations.

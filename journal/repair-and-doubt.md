@@ -41,3 +41,7 @@ A controller that remembered the last batch it was given could settle most cases
 
 A clean stop needs no witness. A mark on the disk alone would not do, because a backup taken then carries the mark too. So the
 mark holds the boot count, which is never put back, and counts only if no start has raised it since.
+
+## Details that the manual leaves out
+
+At Marrowind's rates, the last 10 minutes are repaired within 10 s unless a sync takes over 10 ms. Once an answer of history is complete, a slow gateway is not waited for.

@@ -40,3 +40,12 @@ Ending a distrusted link at once looked simplest. But under `run` all parts get 
 ## What is left
 
 A whole plant that is restored on another machine has no witness of later renewals. `tests/live/test_random_renewals.py` plays the rest with kills, repeats, absent gateways and restores.
+
+## Details that the manual leaves out
+
+- Every caller checks that the gateway which answers is the one that it called.
+- Gateways that are all restored are also released by `apply`, `provision` or `credential`. They get the last lists that were seen in force. Gateways inside a state folder take its word, and a drill does not wait.
+- `renew --force` names the parts that it shuts out, and still needs a majority of the gateways. `renew` names any host that still needs its new file.
+- A gateway that was off learns the retired keys and authorities from its peers. Given a credential of a retired authority, it keeps the one that it has, or refuses to start.
+- From a restored state folder, `renew authority --stolen` starts over. A gateway that then calls its new file another plant's needs a restart.
+- `renew plant-key` waits until `renew authority --stolen` has succeeded, because the authority's holder could read the new keys.

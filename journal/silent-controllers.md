@@ -72,3 +72,9 @@ An earlier check once missed nine rows of status after a controller's pause, and
 while its sensor fails, and looks for every change that it told of in history, to within 50 ms. In all 14 cases none is missing. So the lead is still unexplained.
 
 Tests: `SilentController.*`, `PausedController.*`, `BesideABridge.*`, and `test_history.py`.
+
+## Details that the manual leaves out
+
+- A dead controller's command whose gateway died too has only its receipt in history, and so no issuer.
+- A controller that can store nothing holds 250,000 rows. Beyond that it drops commands first, and queries for them say so.
+- A change of status has a row from each controller when a primary and a standby both have valves. It also has if the standby has no valve open, once that has made a mark that no other controller made.

@@ -216,3 +216,11 @@ sample of the flows that were not held, runs it again, and estimates the share o
 they would have kept every promise. A flow that was silent for 2 s counts, though no controller could have known that
 its device was alive.
 
+## Details that the manual leaves out
+
+- One unbroken run of misses fails the CUSUM test only if another miss soon follows.
+- If a flow's path fails twice within a minute, its second trial also lasts 1.5 times the time between the marks: up to 15 s, or 30 s after two silences.
+  A flow that has used up its allowance must work four times as long as it ever did between failures. A fast flow that is well above q passes sooner.
+- A slow sensor keeps the proof of its path when its controller restarts.
+- Even an idle flow is marked once two disks and the wire to its gateway would together make its messages late: as `path_too_slow` if the wire takes longer, or else as `slow_disk`.
+- The assumed misses that a controller leaves may take half of what a sensor with no alarms needs for an outage. A silence then marks it sooner.

@@ -72,3 +72,9 @@ With 60 gateways and no radios, each sent 6.5 kB/s at 10 readings a second, and 
 
 Two disks that are rolled back in place, with no witness left, are no longer reported. The old rule did report that
 after a crash, because it reported every crash.
+
+## Details that the manual leaves out
+
+- The file `store.mark` gives away a store that was put back. A copy of a store that is gone withdraws a possible loss up to the time of that copy.
+- A store of 0.1.0 is refused if it is of unknown origin or has no history in common with its peers', unless `--adopt-disk` says that it is this plant's.
+- For retention, the time for which a gateway was off counts only slowly, so its rows may stay that much longer.

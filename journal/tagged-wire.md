@@ -54,3 +54,14 @@ In the last run the controller's loop was 255 ms late once, and 3,559 readings m
 
 A second whole build would add minutes to each check. `punctual-later` compiles seven files again with one more field in eight structs, and links
 them ahead of the product's libraries. It shows that two releases work together under load, and can't show that a real next release keeps the rules.
+
+## Details that the manual leaves out
+
+After `Hello`, a controller is told each valve's owner and serial.
+
+| what a part does not know | what it does |
+|---|---|
+| a field or a message | skips it. A gateway counts such a message in `bad_messages` |
+| a field within lists, a row, a checkpoint or keys | a gateway refuses the whole message and reports `trouble`, since it would lose data by storing it |
+| a kind of row, or a checkpoint's contents | a gateway stores and serves it as it is |
+| an enum value | reads it as a cautious default where there is one. Otherwise the message is malformed |
