@@ -20,13 +20,13 @@ To see why the system has its shape, read these five first: [a schedule instead 
 
 - **The rules that admit and mark:** [a lease and three rules](status-core.md); [the rules in full, with proofs](status-proofs.md); [the allowance for `relapsing`](allowance.md); [marking within 2 s](warnings.md); [a slow sensor's proof of its path](path-proofs.md); [a valve's way down, and its escrow](downlink-lease.md); [the rules of 0.1.0](status-rules.md); [states that stay late](states-that-stay-late.md)
 - **Budgets across restarts:** [by majority](budgets-by-majority.md); [confirmed once synced](checkpoints-synced.md); [fetched once](checkpoints-once.md); [at ten plants](ten-plants.md); [judged by store id](custody-by-store-id.md); [assumed misses given back](assumed-misses.md)
-- **Who has a valve:** [a majority grants it](valve-ownership.md), which replaced [rounds and ranks](fencing.md) and [bids](bids.md); [where a fence is kept](fences-with-the-boot-count.md)
+- **Who has a valve:** [a majority grants it](valve-ownership.md), which replaced [rounds and ranks](fencing.md) and [bids](bids.md); [where a fence is kept](fences-with-the-boot-count.md); [a trial of it](handover-trial.md)
 - **A mark's reason:** [cause and blame](blame.md)
 
 ## Gateways and disks
 
 - **Storing a reading:** [two disks](two-disks.md); [repair](repair-and-doubt.md); [damaged and full disks](bad-and-full-disks.md); [what may be deleted or claimed](trusting-a-disk.md); [rows' ages and reserved room](ages-and-reserves.md)
-- **History:** [store ids](store-ids.md); [when a new disk counts](enrolment.md); [witnesses of a rollback](witnesses.md); [controllers that fall silent](silent-controllers.md); [its speed for many flows](history-of-many-flows.md); [how a payload keeps its units](labelled-payloads.md), and [why a flow does](kept-units.md); [columns that nothing reads](ignored-columns.md)
+- **History:** [store ids](store-ids.md); [when a new disk counts](enrolment.md); [witnesses of a rollback](witnesses.md); [controllers that fall silent](silent-controllers.md); [its speed for many flows](history-of-many-flows.md); [how a payload keeps its units](labelled-payloads.md); [valves' fail-safe actions and readings' quality](fail-safe-reports.md), and [why a flow does](kept-units.md); [columns that nothing reads](ignored-columns.md)
 - **Changing the lists:** [while the plant runs](live-changes.md); [reported watchdogs](reported-watchdogs.md); [telling them apart](telling-lists-apart.md); [lists and revocations by majority](lists-by-majority.md); [one set of rules](one-set-of-rules.md); [rival lists](rival-lists.md); [what `provision` holds back](holding-back.md)
 - **Keys and counters:** [the state folder](keys-and-state.md); [retiring keys and authorities](retiring-keys-and-authorities.md); [closing holes on the air](attacks-on-the-air.md); [revocations that a gateway cannot know of](revoking-without-a-witness.md); [boot counters that go back](lost-boot-counters.md); [serials and secrecy](serials-and-secrecy.md); [end-to-end tags in full](end-to-end-tags.md)
 - **Processes and links:** [clocks, sockets and threads](live-cluster.md); [silent and slow peers](silent-peers.md); [a restart with many readers](restart-with-many-readers.md); [one controller behind many gateways](controller-speed.md)

@@ -33,6 +33,20 @@ History called every sound reading `good`. Rows of status say when a flow was ma
 So the gateway stores one bit with each reading: whether any controller had the flow admitted. That lags a mark by a beat, or by 10 s if the controller is cut off. So the same pass also collects the rows of status
 from 15 s before the span, and a reading is `good` only if both agree. The answer is then the same whatever span is asked for. Rows of earlier releases have no bit, and go by the rows of status alone.
 
+## What it costs
+
+| measure | without | with |
+|---|---|---|
+| Frames in the pilot's `quiet`, mean of four seeds, with the reports switched off and on | 54,803 | 54,778 |
+| The same in `full-alarm`, with one radio a gateway | 121,066 | 121,088 |
+| Promised share in those 16 runs | 1.0000 | 1.0000 |
+| Export of 40,600 readings of 36 flows, five times in turn with the release, on a busy machine | 0.99 to 1.49 s | 1.03 to 1.37 s |
+
+A large plant in overload, where valves fail safe all the time, was not measured apart.
+
+The swarm checks that each such row is a real firing, at its time and between the right receipts. Sixty seeds had 968 rows, and none was wrong. A model that had not written the code also compared
+history, `watch`, both bridges and Python with a live valve's log, through blackouts, freezes and a lost disk. It found that Python gave an action the serial of the command before it, which is now 0.
+
 ## What is left
 
 - Actions wait in the valve's memory. If it loses power while it is cut off, they are lost, and history has only the action of its next start. A write to flash would keep the fact, but a valve has no clock that would keep the time.

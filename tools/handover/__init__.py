@@ -1,0 +1,1 @@
+"""The parts of tools/check_handovers.py."""
