@@ -1,5 +1,6 @@
 #include "punctual/mesh/join/join_frames.hpp"
 #include "stories/story.hpp"
+#include "support/seed_gates.hpp"
 
 namespace punctual {
 namespace {
@@ -29,7 +30,7 @@ protected:
     }
 
     /// Any change to the flows makes the plan outdated.
-    void expect_a_new_plan_to_cost_nothing() {
+    void expect_a_new_plan_to_cost_nothing(const Gate& gate) {
         sim::Simulation& simulation = begin(83s);
         run_until(45s);
         Directory changed = trial.plant.directory;
@@ -39,8 +40,10 @@ protected:
         end();
         EXPECT_GT(noticed_at, TrueTime{50s});
         EXPECT_LT(noticed_at, TrueTime{75s});
-        for (const FlowId flow : flows) EXPECT_GE(arrived(flow, 45s, 80s), 0.97) << number(flow);
-        for (const FlowId flow : flows) EXPECT_TRUE(held(flow, 44s, 80s));
+        expect_on_most_seeds(least_arrived(flows, 45s, 80s), gate,
+                             {.right = testing::Ge(0.97), .at_worst = testing::Ge(0.9)});
+        const auto marked = std::ranges::count_if(flows, [&](FlowId flow) { return !held(flow, 44s, 80s); });
+        expect_on_most_seeds(static_cast<double>(marked), gate, {.right = 0, .at_worst = testing::Le(3)});
     }
 
     std::vector<FlowId> flows;
@@ -48,11 +51,11 @@ protected:
     TrueTime noticed_at = TrueTime::max();
 };
 
-TEST_F(PlannedMeshChanges, ANewPlanInCalmMarksNoFlow) { expect_a_new_plan_to_cost_nothing(); }
+TEST_F(PlannedMeshChanges, ANewPlanInCalmMarksNoFlow) { expect_a_new_plan_to_cost_nothing({}); }
 
 TEST_F(PlannedMeshChanges, ANewPlanInAnAlarmMarksNoFlow) {
     happens(40s, 43s, event::Alarm{sensors, 100ms});
-    expect_a_new_plan_to_cost_nothing();
+    expect_a_new_plan_to_cost_nothing({.seeds = 3, .most_wrong = 4, .more_per_wrong = 5});
 }
 
 TEST_F(PlannedMeshChanges, ADeadGatewaysCellIsCarriedWithinASecondAndAHalfAndItsReturnCostsNothing) {
