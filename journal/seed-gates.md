@@ -30,17 +30,18 @@ The quick stories were played on 41 to 47 seeds, and the tests of joining on 53.
 |---|---|---|---|
 | `AnothersAcknowledgement.CostsNoReading…` | 26 | 8 in 100 | 0.996, 0.99 |
 | `ShortFade.…AreForged` | 20 | 8 in 100 | 0, none |
-| `ChangingLinks.ALineOfNewcomers…` | 20 | 8 in 100 | 30 s, 40 s |
-| `PlannedMesh.ABranchThatComesLate…` | 19 | 8 in 100 | 0.675, 0.5 |
+| `ChangingLinks.ALineOfNewcomers…` | 20 | 8 in 100 | not back at the end; a second gate limits that to 1 in 100 |
+| `PlannedMesh.ABranchThatComesLate…` | 19 | 8 in 100 | 0; a second gate limits shares under 0.5 to 1 in 100 |
 | `Restarts.ASensorRestartsFiveTimes…`: silent lives; its return | 22; 10 | 8; 3 in 100 | 2, 3; 133.5 s, 136 s |
 | `PlansAfterFaults.UseARelay…`: the way back; the first detour | 12; 1 | 3; 1 in 100 | 4 hops, 4 |
 | `CutOff.…FromBehindAWall`, long cuts only: share; held | 6; 2 | 3; 1 in 100 | 0.54, 0.25; none |
 | `Disks.TwoGatewaysDie…`, its share only | 3 | 1 in 100 | 0.87, 0.5 |
 | `Orphan.Crosses…`, valves only: share; held | 3; 1 | 1 in 100 | 0, none |
 | `RejoiningFlow.NewRepeaters…`: held; share | 2 of about 300 | 1 in 100 | 126 s, 130 s; 0.61, 0.4 |
-| `KnownIssueSlowValves…`, beyond its old floor of 8 s (since fixed) | 13 | 3 in 100 | 9.8 s, 12 s |
+| `KnownIssueSlowValves…`, beyond its old floor of 8 s | 13 | 3 in 100 | 9.8 s, 12 s |
 | `KnownIssueDevicesOnPoorLinks…`, `not_readmitted` | 57 | 6 seeds, 3 more each, 34 wrong | 2 flows, 3 |
-| four tests of joining, in seven figures | 1 to 4 | 1 or 3 in 100 | |
+| `PlannedMeshChanges.ANewPlanInAnAlarm…`: share; marks | 1 of 28 | 3 seeds, 5 more each, 4 wrong; as strict from 18% | 0.96, 0.9; 1 flow, 3 |
+| five tests of joining | 1 to 4 | 1 or 3 in 100 | |
 | `WireTime.SurvivesEach…`, all returns under 100 ms | 215 of 244 | some of 60, and a mean under 225 ms | 310 ms, 320 ms |
 
 Where the floor is "none", only the swarm's rules bound a seed, and `ShortFade` does not run those. Three known issues did not show on 18, 97 and 146 seeds. They keep their floor on the first seed, and search on if it does not show.
@@ -120,18 +121,26 @@ The planted bugs of `tests/swarm/planted` were left: five of nine are caught by 
 
 - **Some gates catch less than before:** `root-blinks` while under 10% of seeds are wrong and with 1 to 3% of planted loss, `time-source-loop` under 15%, `late-branch` and `priority0-overload` under 20%, `priority-inversion` and `half-made-change` under 4%,
   the stories under 4, 9 or 16%, the swarm's count under 15%, and the other gates under the rates in their table.
-- **The whole suite still raises a false alarm on more than a few draws in 100.** The stories' gates add up to about 2%. Those of the small plants and the swarm add up to about 20%, most of it for doubt about their rates.
+- **The whole suite still raises a false alarm on more than a few draws in 100.** The counts of the stories' gates add up to about 3%, but whole draws failed more often, as the last section says. Those of the small plants and the swarm add up to about 20%, most of it for doubt about their rates.
   At the rates as measured, resampling gave 0.1% or less for each of the first five small plants.
-- Stories that flip on under 2% of seeds may not have been found. Three of the 41 first seeds each failed a story that no other seed did, so perhaps 7% of draws fail another.
-- Costly tests got few seeds: `late-gateway` 1, `wifi-after-start`, `two-islands-merge`, `two-power-dips` and `colliding-cells` 9 to 20, `test_regression.py` 2, and the large sites 0 or 1. None failed, so they are unchanged,
+- Stories that flip on under 2% of seeds may not have been found, nor costly ones that flip more often. Perhaps one draw in ten fails such a story.
+- Costly tests got few seeds: `late-gateway` 1, `two-islands-merge`, `two-power-dips` and `colliding-cells` 9 to 20, `test_regression.py` 2, and the large sites 0 or 1. None failed, so they are unchanged,
   but that a known issue now searches on. `test_regression.py` holds 0.82 of a priority against a limit of 0.8.
 - The pilot's stories, `ChangingChannels`, `loops` and the planner's C++ tests passed 9 to 11 new draws, and all of `change` passed 3. `manage`, `mesh` and `overload` run no simulated plant, and were not measured.
 - The wrong seeds are real faults, and none was traced. The worst: a valve that carries nothing 80 s after its parent's death (`Orphan`, seed 44), and readings lost to forged acknowledgements (`ShortFade`, seed 5).
 
-**Wrong guesses.** Most floors on the worst of 20 were expected to flip, and five were seen to. The stories were expected to have five flipping tests, and had 14. The first design minimised false alarms to 0.4% for the small plants too, and caught only 5% at a rate of 3%.
+**Wrong guesses.** Most floors on the worst of 20 were expected to flip, and five were seen to. The stories were expected to have five flipping tests, and had 15. The first design minimised false alarms to 0.4% for the small plants too, and caught only 5% at a rate of 3%.
 
 ## Checks
 
 Another model, which wrote none of this, read `seed_gates.py`, this entry and about half of the changes to `tests/cases`, but not the C++ side or the stories. It had a floor restored that had been lowered without need, and the mean of all results put back in `priority0-overload`.
 
-All stories and tests of joining were then played on 779c9f2a with new seeds. 10001, 20001, 30001 and 40001 passed. 50001 failed `NewRepeaters…` on its share, which had no gate yet and then got one.
+All stories and tests of joining were then played on 779c9f2a with new values of `PUNCTUAL_SEED`, five at a time. Each failure was mended from runs of that commit, and the next five were new again.
+
+| draws | passed | what failed |
+|---|---|---|
+| 10001 to 50001 | 4 | `NewRepeaters…` on its share, which had no gate yet |
+| 60001 to 100001 | 4 | The floor of `ABranchThatComesLate…`. A floor just below the worst of 300 seeds is too near for a gate that plays 13: on 870 more, three floors broke 1 to 5 times |
+| 310001 to 350001 | 4 | `ANewPlanInAnAlarm…`, which is costly and had been played on few seeds |
+
+The gates also judged two later changes. The lease on a valve's way down seemed to fix the failed antenna, and left it on 10 seeds of 40. And `wifi-after-start` fell to 0.989 on one seed. Its limit stayed, since 779c9f2a had at least 0.997 on 153 seeds.
