@@ -150,8 +150,9 @@ TEST_P(RejoiningFlow, ACellLeavesAGatewayWhoseAntennaHasFailed) {
     for (const FlowId flow : flows) expect_back(flow, 30s);
 }
 
-// Other gateways soon hear the valves, which keeps them admitted, but their commands still go to the failed one.
-TEST_F(Rejoining, KnownIssueSlowValvesStayAdmittedWhileTheirCommandsGoToAFailedAntenna) {
+// The valves' leases end, and other gateways take them on. But some 6 s after the fault, the failed gateway may get
+// their ways down back for under a second, which is too short for a mark.
+TEST_F(Rejoining, KnownIssueAFailedAntennaCostsSlowValvesAPromisedCommandSecondsLater) {
     const std::size_t deaf = gateway(0, 0);
     gateway(1.4, 0);
     gateway(1.4, 0.1);
@@ -171,8 +172,9 @@ TEST_F(Rejoining, KnownIssueSlowValvesStayAdmittedWhileTheirCommandsGoToAFailedA
         EXPECT_TRUE(held(each, fault - 5s, fault));
         for (const auto& message : messages(each)) {
             const Duration sent = message.sent.time_since_epoch();
-            if (!message.arrived() && held(each, sent, sent))
-                last_promised_miss = std::max(last_promised_miss, sent - fault);
+            if (message.arrived() || !held(each, sent, sent)) continue;
+            last_promised_miss = std::max(last_promised_miss, sent - fault);
+            EXPECT_FALSE(sent > fault + 2s && sent < fault + 5s) << "its lease should have ended";
         }
     }
     expect_on_most_seeds(to_seconds(last_promised_miss), wrong_on_3_in_100,
