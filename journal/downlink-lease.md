@@ -41,6 +41,11 @@ Simulated, on seeds 1 to 8, against 779c9f2a. Forty valves at 10 s and <500 ms, 
 
 The pilot, with its nine valves slowed likewise, did not show the bug. Its share after a cut went from 0.968 to 0.956, and after a gateway's death from 0.998 to 0.996. Three commands were lost singly, 10 to 115 s after those faults, where none had been.
 
+The story of a failed antenna, whose valves are near the edge of the other gateways' range, still loses a command some 6 s later on 8 seeds of 40. That has [another cause](bugs/failed-antenna-keeps-its-valves.md).
+
+Valves at 250 ms get one opening, as they are taken. With the smaller escrow below and the fix for [a woken gateway](bugs/woken-gateway-marks-sound-sensors.md), `skid` on draws 0 to 7 moved by +0.004 ± 0.003 in share, +0.007 ± 0.005 in priority 0 and +0.01 ± 0.02 in loops.
+With the escrow alone beside it, 2 of swarm seeds 1 to 150 failed, both as `not_readmitted`, where the release has 4. No large plant of slow valves was measured.
+
 A second model tried it in 11 simulations and one live run, with periods of 0.5 to 60 s and deadlines of 40 ms to 4 s. It found no broken promise and no needless mark. Deaf valves were back 1 to 12 s sooner.
 After an antenna was mended, some slow valves were back 8 to 29 s later, since lost openings now show a trial how long the trouble was. After a valve's restart they were 2 to 4 s later.
 
