@@ -164,7 +164,7 @@ it fails at ln 2,000 = 7.6. That is five misses close together, or three at q = 
 in 2,000 messages on average.** A score that falls back to 60% of that within 2 s of its first miss was a bad moment, and marks nothing: the mark comes
 as soon as the flow's pace rules that out. One run of misses counts at first for at most one less than that, since it is a fade or a failover, which the lease and the budget deal with.
 The rest of it counts if another miss follows before the score is back at zero, which is within 27 messages at q = 0.95. The score is never above Page's, so his rate of false alarms holds.
-For 1.25 s after a gateway is lost, unless another was in the 5 s before, a router's `weak_link` must last as long as a bound over D must.
+For 1.25 s after a gateway is lost, unless another was in the 5 s before, a valve's test rests, and a router's `weak_link` must last as long as a bound over D must.
 A command counts early once its receipt is D + 0.5 s late and the last seven have none. So does a reading that is overdue while its gateway is lost, if 2 s of silence would cost a quarter of its budget.
 
 A slow flow has too few messages for any such test, so three more things count as evidence.

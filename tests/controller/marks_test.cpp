@@ -163,6 +163,22 @@ TEST_F(OneLongRunAndALightLoss, TheRunAloneIsNoMark) {
     EXPECT_THAT(seat.marks(pressure), testing::IsEmpty());
 }
 
+TEST_F(Marks, AValveHasNoneForTheCommandsThatWentWithAGatewayAndOneAtItsReturn) {
+    Seat& seat = add({valve});
+    const auto commands = [&](int count, std::optional<Duration> delay) {
+        receipt_delay = [delay] { return delay; };
+        repeat(count, 250ms, [&](int) { command(seat); });
+    };
+    commands(1000, 30ms);
+    gateways[2].running = false;
+    commands(2, std::nullopt);
+    commands(5, 30ms);
+    commands(1, std::nullopt);
+    commands(20, 30ms);
+    EXPECT_EQ(seat.state(valve), FlowState::admitted);
+    EXPECT_THAT(seat.marks(valve), testing::IsEmpty());
+}
+
 /// Four outages of 3 s, each as soon as the flow is admitted, then 20 s of calm and a fifth.
 struct FiveOutages : Marks {
     FiveOutages() {

@@ -258,6 +258,9 @@ Cause Flow::own_trouble(Lookout& lookout) {
         return Cause::missing;
     const bool admitted = admission_.admitted();
     const bool failing_over = admitted && around_.gateways.failing_over(around_.now);
+    // Commands follow one gateway until the controller knows that it is lost. They say nothing of the way that is left,
+    // which has its own lease. They still cost budget and balance.
+    if (failing_over && spec_.direction == Direction::down) test_.restart();
     const Cause verdict = path_.trouble(lookout, spec_.direction, admitted, failing_over);
     if (verdict == Cause::no_route && admission_.state() == FlowState::pending) warnings_.await_path(around_.now);
     if (admitted && is_forecast(verdict) && pace_.last() > timing::telling_pace && path_.has_leapt()) path_.believe();
