@@ -135,6 +135,20 @@ TEST_F(GrantedUnheard, TheHolderGivesWayAsTheSplitHeals) {
     EXPECT_EQ(standby.results.back().outcome, CommandOutcome::confirmed);
 }
 
+TEST_F(GrantedUnheard, TheLaterLosesNoCommandAsTheSplitHeals) {
+    gateways[1].loses_commands = false;
+    commands(standby, 3s);
+    ASSERT_EQ(term_of(next_serial[valve]), standby.held_term);
+    // No receipt crosses the split, so those commands end as unknown.
+    run_for(3s);
+    heal();
+    standby.results.clear();
+    commands(standby, 6s);
+    EXPECT_THAT(standby.results, testing::Each(testing::Field(&CommandResult::outcome, CommandOutcome::confirmed)));
+    EXPECT_FALSE(in_charge(primary));
+    EXPECT_EQ(term_of(checkpoints[valve].next_serial), term_of(next_serial[valve]));
+}
+
 TEST_F(GrantedUnheard, TheHolderTakesANewTermIfTheOtherHasGoneUnused) {
     const Term before = term_of(next_serial[valve]);
     kill(standby);

@@ -51,8 +51,8 @@ TEST(ReleasedMessages, TheCheckTellsAppendingFromOtherChanges) {
         EXPECT_FALSE(only_appends("(8*(tb)1)", changed)) << changed;
 }
 
-// For a new release, run this with PUNCTUAL_RELEASING=1, which writes the file anew.
-TEST(ReleasedMessages, HaveOnlyGrownUnlessTheWireHasANewVersion) {
+// For a new release or a new `wire_version`, run this with PUNCTUAL_RELEASING=1, which writes the file anew.
+TEST(ReleasedMessages, HaveOnlyGrown) {
     const std::map<std::string, std::string> present{
         {"ToGateway", shape_of<wire::ToGateway>()},
         {"ToController", shape_of<wire::ToController>()},
@@ -74,8 +74,7 @@ TEST(ReleasedMessages, HaveOnlyGrownUnlessTheWireHasANewVersion) {
     std::ifstream file(path);
     int released_version = 0;
     ASSERT_TRUE(file >> released_version);
-    ASSERT_GE(wire_version, released_version);
-    if (wire_version > released_version) return;
+    ASSERT_EQ(wire_version, released_version) << "a new version of the wire needs the file written anew";
     std::size_t checked = 0;
     for (std::string protocol, released; file >> protocol >> released; ++checked)
         EXPECT_PRED2(only_appends, released, present.at(protocol)) << protocol;
