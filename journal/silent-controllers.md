@@ -53,9 +53,25 @@ If they have all been without it for 2.5 s since, its promises ended between T a
 A model that did not write it ran 11 live scripts, with killed, stopped and paused controllers, standbys, and gateways that were off, restarted, blank or restored. It saw no false mark, no double, and no history that ended on a wrong state.
 It tried no real partition. These remain:
 
-- A primary that wakes from a pause writes its own marks with their true dates, so history has its flows `degraded` for a time in which its standby had them admitted. Rows do not name their controller.
 - Two controllers that start together both write a gateway's first `working`.
 - Only controllers write gateways' states, so one that returns while none runs stays `lost` until the next starts.
+
+## Late marks
+
+The tester also found that a primary which wakes from a pause stores its marks with their true dates, over a time in which its standby had the flows admitted. One that was cut off does the same.
+After a pause of 15 s, history had a sensor admitted for 1.9 s of them, and a valve for none of the 9 s that were looked at. Only the last option was built.
+
+| option | why not |
+|---|---|
+| Drop such marks, or date them at the return, since the gateways have written theirs | Gateways that were suspended with the controllers may write none, and history would then say `admitted` throughout. It also loses the record of the pause |
+| The reader drops a late mark that has no gateways' row before it | The same |
+| **A controller that has had the flow admitted since before such a mark writes `admitted` 2 ms behind it** | Chosen. Where it does not act, history errs towards `degraded` |
+
+So the primary's mark stays, with its reason, and lasts 2 ms. It stands in full if the standby has stopped or has marked that flow since, and after its return until the primary admits the flow again.
+`ReturningPrimary.*` has the tests. A primary answers the marks of a paused standby in the same way.
+
+The first version answered any mark that came over 0.7 s late. A standby waits that long on purpose before it writes a mark that its primary lacks, so its mark was hidden, which `DifferingStandby.*` caught.
+Now a mark is answered only if it is dated before its writer came back from a silence of a second.
 
 ## Two other writers of needless rows
 

@@ -95,7 +95,8 @@ TEST(AStandbyWithNoValve, WritesTheMarkOfItsOwnLongPauseBesideAKeeper) {
     standby.running = false;
     states_after(15);
     standby.running = true;
-    EXPECT_EQ(states_after(15), (std::vector{admitted, degraded, admitted}));
+    // The keeper answers the mark that is dated in the pause. The standby's mark after its return stands.
+    EXPECT_EQ(states_after(15), (std::vector{admitted, degraded, admitted, degraded, admitted}));
 }
 
 }  // namespace

@@ -212,6 +212,15 @@ class CheckTest(Doctoring):
                                                                  if state == "admitted"))
         self.assert_caught("history_wrong")
 
+    def test_history_may_answer_a_mark_only_if_a_controller_had_the_flow_admitted(self) -> None:
+        record = Record(PLANT, self.original)
+        first_admitted = min(time for time, (state, *_) in record.told("status", READINGS) if state == "admitted")
+        for time, is_true in (micros(1) + first_admitted, True), (first_admitted - micros(1), False):
+            at = time + record.zero_unix
+            self.doctor_rows("statuses", READINGS, lambda rows: [*rows, f":2:{at}:0:", f":1:{at + 2000}:0:"])
+            found = judge(self.plant, self.record).broken["history_wrong"]
+            self.assertEqual(any("told of admitted" in each for each in found), not is_true)
+
     def test_history_may_call_a_controller_silent_while_none_promises(self) -> None:
         self.say_that_the_controller_fell_silent(0)
         self.assertEqual(judge(self.plant, self.record).broken, {})

@@ -1,6 +1,8 @@
 // What history says of a controller that could not write its own last marks.
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "stories/story.hpp"
 
 namespace punctual {
@@ -156,6 +158,65 @@ TEST_P(PausedController, HasEveryChangeThatItToldOfInHistoryWhichEndsOnTheTruth)
     if (!trial.standby) {
         EXPECT_EQ(rows[valve].back().code, number(status(valve).state));
     }
+    end();
+}
+
+/// The primary stores its marks when it is back, with their true dates. The parameter says whether it is paused, or
+/// else cut off.
+class ReturningPrimary : public SilentController, public testing::WithParamInterface<bool> {
+protected:
+    ReturningPrimary() { trial.standby = true; }
+
+    void go_away_from_30_to_45_s() {
+        if (GetParam()) {
+            trial.mishaps.push_back({Mishap::Kind::controller_paused, 30s, 15s});
+        } else {
+            for (const auto kind : {Mishap::Kind::controller_mute, Mishap::Kind::controller_deaf})
+                trial.mishaps.push_back({kind, 30s, 15s});
+        }
+    }
+    /// For how many seconds history has the flow admitted between these times.
+    double admitted_s(FlowId flow, Duration from, Duration to) {
+        Duration admitted{};
+        Duration until = to;
+        for (const std::vector<HistoryRow> rows = history({flow, RowKind::status});
+             const HistoryRow& row : std::views::reverse(rows)) {
+            const Duration at = std::clamp<Duration>(row.at - sim::midnight, from, until);
+            if (row.code == number(FlowState::admitted)) admitted += until - at;
+            until = at;
+        }
+        return to_seconds(admitted);
+    }
+};
+INSTANTIATE_TEST_SUITE_P(PausedOrCutOff, ReturningPrimary, testing::Bool());
+
+TEST_P(ReturningPrimary, LeavesTheFlowsAdmittedInHistoryWhileItsStandbyHadThemSo) {
+    go_away_from_30_to_45_s();
+    begin(70s);
+    run_until(60s);
+    EXPECT_GE(admitted_s(sensor, 30s, 45s), 14.98);
+    EXPECT_GE(admitted_s(valve, 36s, 45s), 8.98);
+    end();
+}
+
+TEST_P(ReturningPrimary, LeavesASensorMarkedInHistoryIfItsStandbyLostItToo) {
+    go_away_from_30_to_45_s();
+    happens(30s, 15s, event::Obstruct{{device_of(sensor)}, 120});
+    begin(90s);
+    run_until(60s);
+    EXPECT_EQ(admitted_s(sensor, 32s, 45s), 0);
+    end();
+}
+
+TEST_F(SilentController, ThatIsPausedWithItsStandbyLeavesItsSensorMarkedInHistory) {
+    trial.standby = true;
+    trial.mishaps.push_back({Mishap::Kind::controller_paused, 30s, 15s});
+    trial.mishaps.push_back({Mishap::Kind::standby_paused, 30200ms, 14s});
+    begin(70s);
+    run_until(60s);
+    const auto rows = history({sensor, RowKind::status, sim::midnight + 30s, sim::midnight + 44s});
+    ASSERT_FALSE(rows.empty());
+    EXPECT_THAT(rows, testing::Each(testing::Field(&HistoryRow::code, number(FlowState::degraded))));
     end();
 }
 

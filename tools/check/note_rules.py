@@ -15,6 +15,8 @@ ISSUER = "operator"
 NOTE_DELAY = 100_000 + audit.TELLING
 # A standby that takes over also writes the changes of this long before.
 WRITES_BACK = 1_500_000 - audit.TELLING
+# An answer is dated 2 ms after its mark, and each has a place within its millisecond.
+ANSWER_GAP = 10_000
 
 
 def check_commands(record: Record, name: str, verdict: Verdict) -> None:
@@ -58,6 +60,15 @@ def check_silence(record: Record, name: str, row: Row, verdict: Verdict) -> None
                    f"{name}: history says that its controller fell silent at {row.earliest} us, and it did not")
 
 
+def answers_a_mark(record: Record, name: str, row: Row, rows: list[Row]) -> bool:
+    """A controller that had the flow admitted may say so just behind the mark of one that was away."""
+    return (STATES[row.code] == "admitted"
+            and any(STATES[mark.code] in ("degraded", "refused") and 0 < row.earliest - mark.earliest <= ANSWER_GAP
+                    for mark in rows)
+            and any(life.end > row.earliest and life.status_at(name, row.earliest + ANSWER_GAP)[0] == "admitted"
+                    for life in record.lives))
+
+
 def check_statuses(record: Record, name: str, writing: list[list[Span]], verdict: Verdict) -> None:
     def tells(row: Row, time: int, fields: list[str]) -> bool:
         return (STATES[row.code], row.text) == (fields[0], fields[2]) and abs(row.earliest - time) < audit.TELLING
@@ -77,7 +88,8 @@ def check_statuses(record: Record, name: str, writing: list[list[Span]], verdict
     for row in [] if record.plan.written_flow else [row for row in rows if row.latest == row.earliest]:
         # A kill may come between the writing of a row and its callback.
         dying = any(abs(row.earliest - life.end) < audit.TELLING for life in record.lives)
-        verdict.expect("history_wrong", dying or any(tells(row, *line) for line in told),
+        verdict.expect("history_wrong", dying or any(tells(row, *line) for line in told)
+                       or answers_a_mark(record, name, row, rows),
                        f"{name}: no controller was told of {STATES[row.code]} at {row.earliest} us")
 
 

@@ -205,6 +205,11 @@ void Controller::Logic::handle(GatewayLink& from, const wire::Evidence& evidence
 void Controller::Logic::handle(GatewayLink& /*from*/, const wire::Claims& claims) {
     if (!around.observer()) last_words_.on_claims(around.now, claims);
     claims_.on_claims(claims);
+    if (around.observer()) return;
+    for (const wire::WrittenStatus& row : claims.written) {
+        if (control::Flow* found = flows.find(row.flow))
+            found->answer_late_mark(row, around.others.present_since(claims.instance));
+    }
 }
 
 void Controller::Logic::handle(GatewayLink& from, const wire::Owners& news) {

@@ -4,6 +4,7 @@
 
 #include "punctual/controller/explain/assumed.hpp"
 #include "punctual/controller/explain/reasons.hpp"
+#include "punctual/controller/history/last_words.hpp"
 
 namespace punctual::control {
 namespace {
@@ -551,15 +552,32 @@ void Flow::restate(Serial after) {
     around_.notices.emplace_back(std::move(again));
 }
 
-void Flow::write_row(const FlowStatus& status, Instant when) {
-    const UtcTime at = around_.time_of_day(when);
+void Flow::answer_late_mark(const wire::WrittenStatus& row, Instant writer_back) {
+    // A flow that has been marked since may have no row of that, and history would then end on `admitted`.
+    if (!admission_.admitted() || row.serial <= answered_mark_ || !is_mark(row.state)) return;
+    // A row's serial is its date to within a millisecond, or more if the clocks have been set back.
+    const UtcTime back = around_.time_of_day(writer_back);
+    if (std::cmp_greater_equal(row.serial, back.time_since_epoch().count())) return;
+    const Serial serial = own_place_beside(row.serial + 2 * note_places);
+    const UtcTime at{Duration{serial}};
+    if (!admission_.promised(writer_back - (back - at))) return;
+    answered_mark_ = row.serial;
+    around_.notes.add(
+        {.flow = spec_.id, .kind = RowKind::status, .serial = serial, .at = at, .code = number(FlowState::admitted)});
+}
+
+Serial Flow::own_place_beside(Serial serial) const {
     // Serials order the rows, and any two controllers may see a change at once. So each has a place in every
     // millisecond. A primary's is never its standby's; two primaries share one with a chance of 1 in 512.
-    const auto microsecond = static_cast<Serial>(std::max(at.time_since_epoch(), 0us).count());
     const Serial parity = around_.config.role == ControllerRole::primary ? 0 : 1;
-    const Serial place = (2 * around_.config.instance + parity) % note_places;
+    return serial / note_places * note_places + (2 * around_.config.instance + parity) % note_places;
+}
+
+void Flow::write_row(const FlowStatus& status, Instant when) {
+    const UtcTime at = around_.time_of_day(when);
+    const auto microsecond = static_cast<Serial>(std::max(at.time_since_epoch(), 0us).count());
     last_note_ = std::max(last_note_, around_.notes.serial_to_pass(around_.now));
-    last_note_ = std::max(last_note_ + note_places, microsecond) / note_places * note_places + place;
+    last_note_ = own_place_beside(std::max(last_note_ + note_places, microsecond));
     around_.note({.flow = spec_.id,
                   .kind = RowKind::status,
                   .serial = last_note_,

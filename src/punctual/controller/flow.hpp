@@ -54,6 +54,10 @@ public:
     void review_culprit();
     /// Writes its present state into the history again, behind another controller's row with that serial.
     void restate(Serial after);
+    /// Takes a row that another controller has just written. One that was paused or cut off stores its marks once it is
+    /// back, with their true dates. If this controller has had the flow admitted since such a date, it writes that just
+    /// behind the mark.
+    void answer_late_mark(const wire::WrittenStatus& row, Instant writer_back);
 
     [[nodiscard]] virtual FlowStatus status() const;
     [[nodiscard]] const FlowSpec& spec() const { return spec_; }
@@ -205,6 +209,8 @@ private:
     [[nodiscard]] Diagnosis diagnose() const;
 
     void write_row(const FlowStatus& status, Instant when);
+    /// This controller's serial for a row of status in the same millisecond as that one.
+    [[nodiscard]] Serial own_place_beside(Serial serial) const;
     /// Whether a sensor may not have read of its longer `min_period` yet, so that the old one still has to count.
     bool keeps_old_pace(const FlowSpec& wanted);
     void adopt(const FlowSpec& spec);
@@ -247,7 +253,8 @@ private:
     std::string change_waiting_;
     std::string change_refused_;
     Serial last_note_ = 0;
-    Diagnosis diagnosis_;  ///< As it was announced.
+    Serial answered_mark_ = 0;  ///< The last that `answer_late_mark` has answered.
+    Diagnosis diagnosis_;       ///< As it was announced.
     DelayEstimate delays_;
 };
 

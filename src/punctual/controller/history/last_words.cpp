@@ -10,9 +10,9 @@ constexpr Duration settling_time = 300ms;
 // Two controllers that see the same trouble seldom mark a flow further apart.
 constexpr Duration time_to_agree = 700ms;
 
-bool is_mark(std::uint8_t state) { return state == number(FlowState::degraded) || state == number(FlowState::refused); }
-
 }  // namespace
+
+bool is_mark(std::uint8_t state) { return state == number(FlowState::degraded) || state == number(FlowState::refused); }
 
 void LastWords::on_claims(Instant now, const wire::Claims& claims) {
     if (claims.keeper) {

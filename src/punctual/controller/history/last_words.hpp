@@ -10,6 +10,9 @@
 
 namespace punctual::control {
 
+/// Takes a row's `state`.
+bool is_mark(std::uint8_t state);
+
 /// The last status that another controller has written into each flow's history. Rows don't name their controller, so
 /// a reader takes the last for the truth. Once its writer no longer speaks for the flow, whoever does must write again.
 class LastWords {

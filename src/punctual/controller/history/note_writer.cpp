@@ -71,7 +71,7 @@ void NoteWriter::follow_gateways(Instant now, const GatewayLinks& gateways) {
 }
 
 void NoteWriter::add(wire::HistoryRow row) {
-    if (row.kind == wire::RowKind::status) last_statuses_[row.flow] = row.serial;
+    if (row.kind == wire::RowKind::status) last_statuses_[row.flow] = std::max(last_status(row.flow), row.serial);
     auto& commands = row.code == number(CommandOutcome::not_sent) ? unsent_commands_ : commands_;
     auto& rows = row.kind == wire::RowKind::command ? commands : changes_;
     rows.push_back(std::move(row));

@@ -44,7 +44,7 @@ public:
     /// See `Controller::recall`.
     void recall(const std::vector<wire::HistoryRow>& changes);
     [[nodiscard]] bool has_stored_recalled() const;
-    /// The serial of the flow's last change of status that was added, or 0.
+    /// The highest serial of the flow's changes of status that were added, or 0.
     [[nodiscard]] Serial last_status(FlowId flow) const;
     [[nodiscard]] bool idle() const { return waiting() == 0 && dropped_.empty() && sent_.empty(); }
 

@@ -7,6 +7,8 @@ namespace {
 
 // A predecessor's last claims may have lain in a gateway's socket, but then they come all at once.
 constexpr Duration shortest_company = 250ms;
+// Claims come ten times a second.
+constexpr Duration shortest_absence = 1s;
 constexpr std::size_t most_others = 256;
 
 }  // namespace
@@ -27,10 +29,10 @@ bool Others::is_repeat(std::uint64_t controller, std::uint64_t number) const {
 void Others::on_claims(Instant now, std::uint64_t controller, std::uint64_t number) {
     // A gateway that still means it says so again in its next pulse.
     for (auto& [gateway, stopped] : stopped_) std::erase(stopped, controller);
-    const auto [place, added] = heard_.try_emplace(controller, Heard{now, now});
+    const auto [place, added] = heard_.try_emplace(controller, Heard{now, now, now});
     Heard& heard = place->second;
     if (added || heard.gone) ++version_;
-    heard = {heard.first, now, std::max(heard.number, number)};
+    heard = {heard.first, now, now > heard.last + shortest_absence ? now : heard.back, std::max(heard.number, number)};
     if (heard_.size() > most_others)
         heard_.erase(std::ranges::min_element(heard_, {}, [](const auto& each) { return each.second.last; }));
 }
@@ -62,6 +64,11 @@ bool Others::ran_after(std::uint64_t controller, Instant since) const {
 bool Others::gone(std::uint64_t controller) const {
     const auto found = heard_.find(controller);
     return found != heard_.end() ? found->second.gone : listened_;
+}
+
+Instant Others::present_since(std::uint64_t controller) const {
+    const auto found = heard_.find(controller);
+    return found != heard_.end() ? found->second.back : long_ago;
 }
 
 bool Others::all_gone() const {

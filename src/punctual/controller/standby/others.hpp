@@ -31,6 +31,8 @@ public:
     /// It has been without a majority of the gateways for so long that its promises have ended.
     [[nodiscard]] bool gone(std::uint64_t controller) const;
     [[nodiscard]] bool all_gone() const;
+    /// Since when that controller has been heard without a break, or `long_ago` if it is unknown.
+    [[nodiscard]] Instant present_since(std::uint64_t controller) const;
     /// It has listened for long enough to have heard every controller that runs.
     [[nodiscard]] bool knows_all() const { return listened_; }
     /// Grows whenever an answer of this class may have changed.
@@ -40,6 +42,7 @@ private:
     struct Heard {
         Instant first;
         Instant last;
+        Instant back;  ///< When its last silence ended.
         std::uint64_t number = 0;
         bool gone = false;
     };
