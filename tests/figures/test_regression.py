@@ -23,6 +23,7 @@ BASELINE_IN_THE_OVERLOAD = 4212
 class RegressionTest(unittest.TestCase):
     alarm: Summary
     overload: Summary
+    flood: Summary  # The overload, with each sensor two and a half times as fast.
     herd: Summary
     two_radios: Summary
 
@@ -36,17 +37,20 @@ class RegressionTest(unittest.TestCase):
         half, everyone = (study.make_scenario(plant, name, scenarios.scenario(
             name, scenarios.alarms(flows, 35, 15), until_s=50, from_s=35, tail_s=3))
             for name, flows in (("half", sensors[::2]), ("everyone", sensors)))
+        faster = study.make_plant("faster", "faster", plant, "--min-period-ms=20")
+        flood = study.make_scenario(faster, "flood", scenarios.scenario(
+            "flood", scenarios.alarms(sensors, 35, 15, period_ms=20), until_s=50, from_s=35, tail_s=3))
         herd = study.make_plant("herd", "herd", "--period-ms=2000")
         cold_start = study.make_scenario(herd, "start", scenarios.scenario("A cold start.", [], 60, 40, tail_s=3))
         jobs = [Job(PUNCTUAL, plant, half, FIRST_SEED), Job(PUNCTUAL, plant, everyone, FIRST_SEED),
-                Job(PUNCTUAL, herd, cold_start, FIRST_SEED),
+                Job(PUNCTUAL, faster, flood, FIRST_SEED), Job(PUNCTUAL, herd, cold_start, FIRST_SEED),
                 Job(PUNCTUAL, plant, half, FIRST_SEED, arguments=("--set=radio.gateway_radios=2",))]
         lab.run(jobs)
         assert not lab.failures, lab.failures
-        cls.alarm, cls.overload, cls.herd, cls.two_radios = (run.summary for run in lab.runs(jobs))
+        cls.alarm, cls.overload, cls.flood, cls.herd, cls.two_radios = (run.summary for run in lab.runs(jobs))
 
     def test_no_promise_breaks(self) -> None:
-        self.assertEqual([run["broken"] for run in (self.alarm, self.overload)], [{}] * 2)
+        self.assertEqual([run["broken"] for run in (self.alarm, self.overload, self.flood)], [{}] * 3)
 
     def test_the_alarm_is_held(self) -> None:
         self.assertGreater(self.alarm["promised_share"], 0.93)
@@ -56,9 +60,11 @@ class RegressionTest(unittest.TestCase):
     def test_overload_is_a_plateau_and_valves_come_first(self) -> None:
         self.assertGreater(self.overload["offered_per_s"], 1.7 * self.alarm["offered_per_s"])
         self.assertLess(BASELINE_IN_THE_OVERLOAD, 0.95 * self.overload["offered_per_s"], "the inputs have changed")
-        self.assertLess(self.overload["promised_share"], 0.95, "this is no longer an overload")
         self.assertGreater(self.overload["promised_per_s"], 0.75 * self.alarm["promised_per_s"])
         self.assertGreater(self.overload["by_priority"]["0"], self.overload["by_priority"]["2"])
+        self.assertLess(self.flood["promised_share"], 0.95, "this is no longer an overload")
+        self.assertGreater(self.flood["promised_per_s"], self.overload["promised_per_s"])
+        self.assertGreater(self.flood["by_priority"]["0"], max(0.93, self.flood["by_priority"]["2"]))
 
     def test_with_two_radios_it_carries_twice_as_much_as_the_baselines(self) -> None:
         self.assertEqual(self.two_radios["broken"], {})
