@@ -77,10 +77,12 @@ TEST_P(PathProofs, OneThatWasEarnedUnderAFittingBoundHoldsOnTheSamePath) {
     EXPECT_THAT(seat.marks(pressure), IsEmpty());
 }
 
-TEST_P(PathProofs, OneMissEndsAProofOnANewPath) {
+TEST_P(PathProofs, ASecondMissEndsAProofOnANewPath) {
     const Seat& seat = add({pressure});
     readings(100, fitting);
+    readings(1, longer, 200ms);
     readings(10, longer);
+    EXPECT_THAT(seat.marks(pressure), IsEmpty());
     readings(1, longer, 200ms);
     ASSERT_EQ(seat.marks(pressure).size(), 1);
     EXPECT_EQ(seat.marks(pressure).front().cause, Cause::path_too_slow);
@@ -90,12 +92,14 @@ TEST_P(PathProofs, OneMissEndsAProofOnANewPath) {
     EXPECT_EQ(seat.state(pressure), FlowState::admitted);
 }
 
-TEST_P(PathProofs, OneMissEndsNoProofOnceThatPathIsProved) {
+TEST_P(PathProofs, TwoMissesEndNoProofOnceThatPathIsProved) {
     const Seat& seat = add({pressure});
     readings(100, fitting);
     readings(20, longer);
-    readings(1, longer, 200ms);
-    readings(10, longer);
+    repeat(2, 0s, [&](int) {
+        readings(1, longer, 200ms);
+        readings(10, longer);
+    });
     EXPECT_THAT(seat.marks(pressure), IsEmpty());
 }
 
@@ -105,10 +109,12 @@ TEST_P(PathProofs, AReadingThatWasLostOnTheFormerPathEndsNoProof) {
     sample(pressure, std::nullopt);
     heartbeats(GetParam(), longer);
     readings(10, longer);
+    readings(1, longer, 200ms);
+    readings(2, longer);
     EXPECT_EQ(seat.state(pressure), FlowState::admitted);
 }
 
-TEST_P(PathProofs, KnownIssueAProofFollowsItsSensorToANewPathUntilTheFirstMiss) {
+TEST_P(PathProofs, KnownIssueAProofFollowsItsSensorToANewPathUntilTheSecondMiss) {
     const Seat& seat = add({pressure});
     readings(100, fitting);
     heartbeats(3, longer);
@@ -144,12 +150,14 @@ TEST_P(PathProofs, ASuccessorInheritsAProof) {
     EXPECT_EQ(successor.state(pressure), FlowState::admitted);
 }
 
-TEST_P(PathProofs, OneMissEndsAnInheritedProof) {
+TEST_P(PathProofs, ASecondMissEndsAnInheritedProof) {
     Seat& first = add({pressure});
     readings(100, fitting);
     const Seat& successor = restart(first);
-    readings(8, doubtful);
-    readings(1, doubtful, 200ms);
+    repeat(2, 0s, [&](int) {
+        readings(8, doubtful);
+        readings(1, doubtful, 200ms);
+    });
     readings(15, doubtful);
     EXPECT_EQ(successor.state(pressure), FlowState::degraded);
 }

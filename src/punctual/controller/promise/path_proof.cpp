@@ -15,18 +15,19 @@ void PathProof::set_terms(const FlowSpec& spec, bool admitted) {
 
 void PathProof::on_report(const PathReport& report, Serial next_serial) {
     const std::pair path(report.via, report.hops);
-    if (std::exchange(path_, path).value_or(path) == path) return;
-    probation_from_ = next_serial;
-    probation_left_ = needed_;
+    if (std::exchange(path_, path).value_or(path) != path) probation_ = {.from = next_serial, .readings_left = needed_};
 }
 
 void PathProof::on_time() {
     set_count(readings_ + 1);
-    probation_left_ = std::max<std::int64_t>(probation_left_ - 1, 0);
+    probation_.readings_left = std::max<std::int64_t>(probation_.readings_left - 1, 0);
 }
 
 void PathProof::missed(std::int64_t readings, Serial last) {
-    if (probation_left_ > 0 && last >= probation_from_) return clear();
+    if (probation_.readings_left > 0 && last >= probation_.from) {
+        probation_.misses += std::min(static_cast<Serial>(readings), last - probation_.from + 1);
+        if (probation_.misses > 1) return clear();
+    }
     readings_ = readings > readings_ / needed_ ? 0 : readings_ - readings * needed_;
 }
 
@@ -37,12 +38,12 @@ SavedProof PathProof::saved() const {
 void PathProof::inherit(const SavedProof& saved) {
     if (holds_ || saved.deadline > deadline_ || saved.readings <= readings_) return;
     set_count(saved.readings);
-    probation_from_ = 0;
-    probation_left_ = needed_;
+    probation_ = {.readings_left = needed_};
 }
 
 void PathProof::clear() {
-    readings_ = probation_left_ = 0;
+    readings_ = 0;
+    probation_ = {};
     holds_ = false;
 }
 

@@ -20,8 +20,9 @@ struct SavedProof {
 /// Whether a sensor's own readings show that it meets <D, q>, whatever the mesh's bound says.
 ///
 /// That takes 1 / (1 - q) readings on time, and each miss takes as many off the count. A mark ends the proof if misses
-/// have brought the count below that. On a new path, or from another controller, the count is on *probation*: any
-/// miss among the next 1 / (1 - q) readings ends it. journal/path-proofs.md says why it does not end with its path.
+/// have brought the count below that. On a new path, or from another controller, the count is on *probation*: it ends
+/// if the next 1 / (1 - q) readings have more than the one miss that q allows them. journal/path-proofs.md says why it
+/// does not end with its path.
 class PathProof {
 public:
     /// A harder <D, q> needs a new proof, unless the flow is `admitted`: its delays have then shown that it meets that.
@@ -43,6 +44,12 @@ public:
     void inherit(const SavedProof& saved);
 
 private:
+    struct Probation {
+        Serial from = 0;
+        std::int64_t readings_left = 0;
+        std::uint64_t misses = 0;
+    };
+
     void clear();
     void set_count(std::int64_t readings);
 
@@ -51,8 +58,7 @@ private:
     std::int64_t needed_ = 1;
     std::int64_t readings_ = 0;
     bool holds_ = false;
-    Serial probation_from_ = 0;
-    std::int64_t probation_left_ = 0;
+    Probation probation_;
 };
 
 }  // namespace punctual::control
