@@ -25,7 +25,7 @@ That study also named four defects, and each has a test:
 
 ## Does a proof end with its path?
 
-It should, by the letter of the third promise. All three rules were built, and run on `failover.herd`: the pilot's five seeds, and the dead gateway's flows that have another feasible path. That test asks for 95%.
+It should, by the letter of the third promise. All three rules were built, and run on `failover.herd`: the pilot's five seeds, and the dead gateway's flows that have another feasible path. That test asked for 95%.
 
 | a proof | admitted 5 s after the gateway's death |
 |---|---|
@@ -33,9 +33,19 @@ It should, by the letter of the third promise. All three rules were built, and r
 | ends with its path | 56 of 70 |
 | the same, with the tighter bound below | 56 of 70 |
 | follows the sensor | 68 of 70 |
-| **follows it on probation: one miss in the next 1 / (1 - q) readings ends it** | 67 of 70 |
+| follows it on probation: one miss in the next 1 / (1 - q) readings ends it | 67 of 70 |
 
 There are 70 since one more sensor meets its q when it is not given up. The three that are out at the end had real misses on their new paths.
+
+The gate on 24 seeds then failed with that last rule. It is stricter than q, which allows one miss in so many readings, and the settling after a failover often costs one. **So the second miss ends a probation.**
+
+| seeds of 48 with a late flow | all 14 flows | the 13 that were feasible in 0.3.0 |
+|---|---|---|
+| 0.3.0 | | 14 |
+| the first miss ends it | 33 | 20 |
+| the second does | 28 | 16 |
+
+The gate allows 14 of 24, and has 12 on seeds 1 to 24, but 16 on the next 24. So it can fail on another draw. The fourteenth flow, `PT-1054.PV`, counts as feasible by three reference runs. In six of the ten late runs of it that were read, it lost 10 to 30% of its readings, so those marks are right.
 
 The guess that a tighter bound would pay for the strict rule was wrong. Three sensors move to paths of 6 to 11 hops. Chebyshev's bound on their *measured* delays is 150 to 200 ms, where D is 120, and yet they meet their q. Only their own readings can show that, and 20 of them take 20 s.
 With the strict rule, a sensor that sends once a minute would also start again at each change of plan.

@@ -174,7 +174,7 @@ A slow flow has too few messages for any such test, so three more things count a
   A miss that no later news has followed within 2 s marks it too, since only that could show that there was no warning.
 - **The router's bound** is a forecast. A flow refutes it with a message every 300 ms while admitted, or with 1 / (1 - q) messages on time under it. Two misses close together end that, and for a slower flow so does a bound that leaps by over a quarter.
   A slow sensor gives that forecast at q = 0.75, and also reports its verdict at its own q. While that is bad, the flow is admitted only with a [proof](path-proofs.md): 1 / (1 - q) readings on time, less as many for each miss.
-  A mark ends the proof if the count is short, unless the gateways or another controller caused it. So does one miss among the first 1 / (1 - q) readings on a new path, or under a new controller. The proof only adds marks, so no argument above rests on it.
+  A mark ends the proof if the count is short, unless the gateways or another controller caused it. So do two misses among the first 1 / (1 - q) readings on a new path, or under a new controller. The proof only adds marks, so no argument above rests on it.
 - **The `silent` promise itself.** The flow is marked if that could be due in any history that fits the news, with all that is not known to be on time as a miss.
   So two misses running mark a slow flow. A slow sensor is marked as soon as its next reading could not avert that, and so returns sooner.
 
