@@ -69,6 +69,26 @@ TEST(LiveSource, ValvesThatNoControllerHasAskedForRaiseNoAlarm) {
     EXPECT_EQ(moment["flows"][0]["state"], "pending");
 }
 
+TEST(LiveSource, AValvesLoadFollowsItsCommandsIntoAnAlarm) {
+    sim::PlantBuilder builder;
+    builder.add_device(Role::gateway, {0, 0});
+    builder.add_device(Role::gateway, {-5, 0});
+    const std::size_t device = builder.add_device(Role::actuator, {5, 0});
+    const FlowId valve = builder.add_flow(
+        device, {.direction = Direction::down, .period = 250ms, .min_period = 100ms, .deadline = 200ms, .q = 0.9});
+    sim::Simulation simulation(builder.plant, {.events = {{50s, {}, event::Alarm{{valve}, 100ms}}}});
+    sim::ControllerNode& observer = simulation.add_controller({.name = "page", .role = ControllerRole::observer});
+    simulation.run_for(1s);
+    std::optional<LiveSource> live;
+    observer.act([&](ControlPort& port) { live.emplace(builder.plant, port, UtcTime{}); });
+    for (int second = 1; second < 70; ++second) {
+        simulation.run_for(1s);
+        observer.act([&](ControlPort&) { live->note_paths(); });
+    }
+    EXPECT_NEAR(json::parse(moment_document(live->source(), 45))["devices"][device]["load"], 4, 0.5);
+    EXPECT_NEAR(json::parse(moment_document(live->source(), 65))["devices"][device]["load"], 10, 1);
+}
+
 /// A page that watches one sensor beside three gateways, some of which are off from 40 to 50 s.
 struct WatchedOutage {
     static Plant small_plant() {

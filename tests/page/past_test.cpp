@@ -70,6 +70,7 @@ TEST(Load, AValveWithoutAControllerOrGatewaysIsSentNothing) {
     Board::Step step = 0;
     for (const auto& [cause, load] : {std::pair{"missing", 4}, {"no_gateway", 0}, {"no_controller", 0}}) {
         source.board.add_change(0, report::change_of({{}, TrueTime{++step * 1s}, "degraded", cause, cause}));
+        source.board.add_path(0, {.at = TrueTime{step * 1s}}, 4);
         EXPECT_EQ(json::parse(moment_document(source, step))["devices"][0]["load"], load) << cause;
     }
 }

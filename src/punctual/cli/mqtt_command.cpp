@@ -24,7 +24,9 @@ public:
                  "Log in, with the password in PUNCTUAL_MQTT_PASSWORD. It goes only over TLS or loopback")
             .called("NAME");
         arguments.add("--ca-file", settings_.authority, "Use TLS, and trust this authority").called("FILE");
-        arguments.footer("Topics: PREFIX/readings/FLOW, PREFIX/status/FLOW and PREFIX/bridge. It takes no commands.");
+        arguments.footer(
+            "Topics: PREFIX/readings/FLOW, PREFIX/status/FLOW, PREFIX/fail_safe/FLOW and PREFIX/bridge. It takes no "
+            "commands.");
     }
 
     ExitStatus run() override {

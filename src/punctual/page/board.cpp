@@ -162,12 +162,13 @@ void Board::add_misses(std::size_t flow, TrueTime sent, std::uint32_t count) {
     totals_[*at].missed += count;
 }
 
-void Board::add_path(std::size_t flow, const PathRow& path) {
+void Board::add_path(std::size_t flow, const PathRow& path, double commands_per_second) {
     const auto at = place(path.at);
     if (!at) return;
     Slot& slot = flows_[flow].slots[*at];
     slot.bound_ms = path.bound ? static_cast<float>(to_ms(*path.bound)) : Slot::unknown;
     slot.budget_left = path.budget_left;
+    slot.commands_per_second = static_cast<float>(commands_per_second);
     slot.via = path.via;
     slot.hops = path.hops;
 }

@@ -26,6 +26,7 @@ struct Slot {
     float longest_delay_ms = unknown;
     float bound_ms = unknown;
     float budget_left = unknown;
+    float commands_per_second = 0;  ///< As the valve's controller states it. A record has the commands themselves.
     std::optional<Address> via;
     std::uint8_t hops = 0;
 };
@@ -70,7 +71,7 @@ public:
     /// These three take what falls in a step that is held, and ignore the rest.
     void add_on_time(std::size_t flow, TrueTime sent, std::optional<Duration> delay);
     void add_misses(std::size_t flow, TrueTime sent, std::uint32_t count);
-    void add_path(std::size_t flow, const PathRow& path);
+    void add_path(std::size_t flow, const PathRow& path, double commands_per_second = 0);
     /// Never before the last change. What a mark or a loop's loss that is still held began with is kept.
     void add_change(std::size_t flow, report::Change change);
     void add_gateway(const GatewayRow& row);

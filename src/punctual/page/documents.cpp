@@ -117,13 +117,11 @@ Recent recent_of(const Source& source, std::size_t flow, Step step) {
     }
     found.per_second = sent / to_seconds((step - first + 1) * board.step_length());
     const FlowSpec& spec = board.listing(flow, step).entry.spec;
-    // An observer sees no commands, but a valve that has been admitted has a controller that sends them.
+    // An observer sees no commands, and what a controller last said of their rate holds only while it is heard.
     const report::Change& now = board.state(flow, step);
-    const bool commanded =
-        now.state == report::State::admitted ||
-        (now.state == report::State::degraded && now.cause != "no_gateway" && now.cause != "no_controller");
+    const bool commanded = now.cause != "no_gateway" && now.cause != "no_controller";
     if (source.started && spec.direction == Direction::down && commanded)
-        found.per_second = 1 / to_seconds(spec.period);
+        found.per_second = board.path(flow, step).commands_per_second;
     return found;
 }
 

@@ -76,7 +76,7 @@ void LiveSource::note_paths() {
     if (source_.board.forget_removed()) ++source_.moves;
     for (const auto& [id, watched] : flows_) {
         const FlowStatus status = port_.status(id);
-        source_.board.add_path(watched.place, path_row(status, now));
+        source_.board.add_path(watched.place, path_row(status, now), status.commands_per_second.value_or(0));
         if (source_.fail_safes.contains(id)) source_.fail_safes[id].holds = status.fail_safe.has_value();
     }
     for (const GatewayStatus& gateway : port_.gateways()) source_.board.add_load(gateway.gateway, now, gateway.load);
