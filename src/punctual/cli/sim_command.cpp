@@ -2,6 +2,7 @@
 
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/shared_options.hpp"
+#include "punctual/mesh/plan/fitted.hpp"
 #include "punctual/sim/huge_pages.hpp"
 #include "punctual/sim/progress.hpp"
 #include "punctual/sim/relay_trace.hpp"
@@ -11,6 +12,22 @@ namespace {
 
 /// About half as much again as a run takes.
 constexpr std::size_t heap_bytes_per_device = 64 << 10;
+
+/// Takes the overrides that begin with "mesh.", which plant.toml does not have.
+mesh::Fitted take_fitted(std::vector<std::string>& overrides) {
+    constexpr std::string_view prefix = "mesh.";
+    mesh::Fitted fitted;
+    std::erase_if(overrides, [&](std::string_view setting) {
+        if (!setting.starts_with(prefix)) return false;
+        try {
+            fitted.set(setting.substr(prefix.size()));
+        } catch (const std::invalid_argument& error) {
+            throw BadInput(fmt::format("--set {}: {}", setting, error.what()));
+        }
+        return true;
+    });
+    return fitted;
+}
 
 class SimCommand final : public Command {
 public:
@@ -24,9 +41,10 @@ public:
     }
 
     ExitStatus run() override {
+        const mesh::Fitted fitted = take_fitted(options_.plant.overrides);
         const Plant plant = options_.plant.load();
         sim::prefer_huge_pages(plant.directory.devices.size() * heap_bytes_per_device);
-        sim::Options options{.record = options_.record};
+        sim::Options options{.record = options_.record, .fitted = &fitted};
         for (const std::string& name : forced_) {
             const std::optional<FlowId> flow = find_flow(plant.directory, name);
             if (!flow) throw BadInput(fmt::format("--force: the plant has no flow {}", name));

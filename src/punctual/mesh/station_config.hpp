@@ -8,6 +8,11 @@
 
 namespace punctual {
 
+namespace mesh {
+struct Fitted;
+extern const Fitted default_fitted;
+}  // namespace mesh
+
 /// A few bytes of flash that survive every fault. It is 0 in a new device.
 class BootCounter {
 public:
@@ -69,7 +74,8 @@ private:
 struct StationConfig {
     Address address{};
     Hardware hardware;
-    std::uint64_t random_seed = 0;  ///< Differs between stations, and between starts of one.
+    std::uint64_t random_seed = 0;                       ///< Differs between stations, and between starts of one.
+    const mesh::Fitted* fitted = &mesh::default_fitted;  ///< Only a simulation tries others.
 };
 
 }  // namespace punctual

@@ -22,6 +22,7 @@ struct Options {
     MakeDeviceProgram device_program = scenario_device;
     MakeControlProgram control_program = scenario_controller;
 
+    const mesh::Fitted* fitted = &mesh::default_fitted;
     ClockStart clock_start = ClockStart::random;
     std::uint64_t boot_count = 0;  ///< What the devices' boot counters hold at the cold start.
     /// Gateways that the first lists leave out, until `Simulation::list_gateways`. They are the plant's last

@@ -89,7 +89,7 @@ std::vector<Radio*> Station::start_radios() {
 StationConfig Station::next_config() {
     Hardware hardware = world_.plant.radio.hardware;
     if (!world_.options.first_channels.empty()) hardware.channels = world_.options.first_channels;
-    return {entry().address, hardware, random_.bits()};
+    return {entry().address, hardware, random_.bits(), world_.options.fitted};
 }
 
 }  // namespace punctual::sim

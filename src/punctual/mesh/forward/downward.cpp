@@ -24,27 +24,12 @@ constexpr double weak_chance = 0.8;
 /// A relay whose acknowledgement was lost misses the next tries, since it is passing the command on. To leave it sooner
 /// would send many copies down slow detours.
 constexpr int failures_to_leave = 2 * failures_to_break;
-/// That a neighbour listens while it should be passing commands on.
-constexpr double chance_while_busy = 0.3;
 /// Beside each one's slot: the wait for a window, and retries. Traces showed relays deaf for 4.2 ms a short command.
 constexpr int ticks_to_pass_on = 20;
 /// More commands than this share frames on their way on.
 constexpr int most_frames_onward = 3;
 /// After a failed try. With none, dead valves cost a sound one behind the same relays its promise.
 constexpr int spare_pause_cycles = 2;
-
-// What a window costs, in ticks of waiting for it.
-constexpr double cost_of_a_failure = 35;  ///< For each that is expected: the time until its retry.
-constexpr double cost_of_slack = 0.1;     ///< For each tick, so that the more urgent of two links goes first.
-constexpr double gain_of_company = 5;     ///< For each command that goes along.
-/// For each tick of slack. Preempting spoils a whole frame of readings, so a command rather spends this share of what
-/// its bound leaves it on waiting for a clear window. Less keeps more for retries, and costs a full gateway readings.
-constexpr double cost_of_preempting = 0.8;
-/// What it keeps back for another link's frame or a failure. Without it, a full gateway loses twice the commands.
-constexpr double slack_in_hand = cycle_ticks / 4.0;
-/// A relay's appointments are less full than a gateway's, and later hops may have no clear window at all.
-constexpr double relay_slack_in_hand = cycle_ticks * 0.6;
-constexpr double random_window_cost = 3;  ///< At random, so that senders that have collided part.
 
 /// From a try that fails to the next, on average.
 Duration retry_gap(const Link& link, const Timing& timing, std::size_t body_bytes) {
@@ -79,11 +64,13 @@ bool goes_by_bound(const Message& command) { return !command.is_spare() && comma
 
 }  // namespace
 
-Downward::Downward(const SlotClock& clock, const HopGuard& guard, Queue& queue, Random& random)
+Downward::Downward(const SlotClock& clock, const HopGuard& guard, Queue& queue, Random& random,
+                   const Fitted::Downward& fitted)
     : clock_(clock),
       guard_(guard),
       queue_(queue),
       random_(random),
+      fitted_(fitted),
       theta_{static_cast<float>(command_theta_per_cycle / to_ms(clock.timing.cycle()))} {
     const Timing& timing = clock.timing;
     const Duration gap = timing.cycle() / usual_windows;
@@ -266,7 +253,7 @@ Few<Slot, most_radios> Downward::choose(Instant now, RadiosFree free) {
         const Queued& first = *load.first;
         const bool fits = load.heading.latest != Instant::min();
         const double slack = ticks((fits ? load.heading.latest : first.message.expires) - now);
-        const double in_hand = first.from == broadcast ? slack_in_hand : relay_slack_in_hand;
+        const double in_hand = first.from == broadcast ? fitted_.slack_in_hand : fitted_.relay_slack_in_hand;
         // Behind a queue, a short frame would leave the rest for a later window each time.
         const bool has_waited = first.arrived < now - clock_.timing.cycle() / 5;
         // Commands for a dead valve would take the air of all the others.
@@ -280,11 +267,11 @@ Few<Slot, most_radios> Downward::choose(Instant now, RadiosFree free) {
             if (!slot.holds(first.bits) || slot.first_bit > (fits ? load.heading.latest : first.message.expires))
                 continue;
             const double chance =
-                link.window_chance(now, index) * (slot.first_bit < link.busy_until ? chance_while_busy : 1);
-            const double cost = ticks(slot.first_bit - now) + cost_of_a_failure / chance + cost_of_slack * slack -
-                                gain_of_company * load.count +
-                                (slot.preempts ? cost_of_preempting * std::max(slack - in_hand, 0.0) : 0) +
-                                random_window_cost * random_.uniform();
+                link.window_chance(now, index) * (slot.first_bit < link.busy_until ? fitted_.chance_while_busy : 1);
+            const double cost = ticks(slot.first_bit - now) + fitted_.cost_of_a_failure / chance +
+                                fitted_.cost_of_slack * slack - fitted_.gain_of_company * load.count +
+                                (slot.preempts ? fitted_.cost_of_preempting * std::max(slack - in_hand, 0.0) : 0) +
+                                fitted_.random_window_cost * random_.uniform();
             candidates.push_back({load.importance(), cost, slot, first.bits});
         }
     }

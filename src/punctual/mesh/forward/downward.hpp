@@ -7,6 +7,7 @@
 #include "punctual/core/random.hpp"
 #include "punctual/mesh/forward/parcel_queue.hpp"
 #include "punctual/mesh/link/hop_watch.hpp"
+#include "punctual/mesh/plan/fitted.hpp"
 
 namespace punctual::mesh {
 
@@ -21,7 +22,8 @@ namespace punctual::mesh {
 /// go last as well.
 class Downward {
 public:
-    Downward(const SlotClock& clock, const HopGuard& guard, Queue& queue, Random& random);
+    Downward(const SlotClock& clock, const HopGuard& guard, Queue& queue, Random& random,
+             const Fitted::Downward& fitted);
 
     void set_plan(const NodePlan& plan, std::span<LinkState> links);
     [[nodiscard]] bool has_route(FlowId flow) const { return find(flow) != nullptr; }
@@ -112,6 +114,7 @@ private:
     const HopGuard& guard_;
     Queue& queue_;
     Random& random_;
+    const Fitted::Downward& fitted_;
     Theta theta_;
     Duration usual_slot_{};
     Delay usual_hop_;

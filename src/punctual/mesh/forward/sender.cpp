@@ -78,8 +78,8 @@ Sender::Sender(const StationConfig& config, bool is_gateway, SharedRadios& radio
       parcels_(is_gateway ? config.hardware.queue_messages * gateway_scale
                           : std::min<std::size_t>(config.hardware.queue_messages, most_held_parcels)),
       ways_up_(clock, guard),
-      upward_(clock, ways_up_, queue_, random_),
-      downward_(clock, guard, queue_, random_),
+      upward_(clock, ways_up_, queue_, random_, config.fitted->upward),
+      downward_(clock, guard, queue_, random_, config.fitted->downward),
       clocks_(config.address, radios, clock, guard, config.hardware.clock_ppm),
       runner_(radios.count(), clock.timing),
       tries_(radios.count()),

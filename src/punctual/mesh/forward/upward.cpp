@@ -7,18 +7,12 @@
 namespace punctual::mesh {
 namespace {
 
-/// An appointment that would be emptier than this is left unused, if all in it can wait.
-constexpr double resting_fill = 0.4;
 /// News older than this ends a rest.
 constexpr Duration stale_news = 1s;
 /// The windows that a device with a working appointment takes in a cycle. More would crowd out the leaves.
 constexpr int most_spills = 2;
 /// A backlog of so many cycles' appointments does not drain by itself.
 constexpr int swamping_cycles = 3;
-/// A window with a worse chance is no way out of a queue.
-constexpr double least_spill_chance = 0.3;
-/// A device that has an appointment to wait for backs off from windows while fewer of its tries there succeed.
-constexpr double least_spill_success = 0.85;
 /// A reading gives way to lesser ones only if its bound would still fit so many cycles later. With fewer, it would
 /// spend here what later hops may need.
 constexpr int spare_cycles = 3;
@@ -26,39 +20,22 @@ constexpr int spare_cycles = 3;
 constexpr int overdue_cycles = 6;
 /// A link that fails more than this is to blame for a bound that does not fit.
 constexpr double weak_success = 0.8;
-/// A slow flow is given up only if a quarter of its readings could be late, which is the loss that must be marked
-/// within 2 s. Until then it keeps its air, so that its readings can prove a path whose bound is too cautious.
-constexpr double hopeful_q = 0.75;
-/// Fades alone seldom cost a planned link this much.
-constexpr double crowded_success = 0.9;
-constexpr double learning_rate = 1.0 / 32;
 
-// What a window costs, in cycles.
-constexpr double cost_of_waiting = 0.3;  ///< For each cycle. A better window is usually worth a short wait.
-constexpr double cost_of_a_try = 0.36;   ///< For each that is expected.
-constexpr double cost_of_queues = 0.2;
-constexpr double cost_of_haste = 0.5;     ///< For each cycle of slack that is missing, to have one in hand.
-constexpr double cost_of_a_detour = 0.1;  ///< For leaving the parent, and for each hop that this adds.
-constexpr double cost_of_leaving = 0.06;  ///< For a window that is too short for all that waits.
-constexpr double cost_of_no_room = 3;     ///< Where it replaces an appointment, and may block a longer one.
-constexpr double cost_of_chance = 0.045;  ///< At random, so that senders that have collided part.
-constexpr double cost_of_harm = 2;        ///< For sending a message back, or to a relay that sheds its rank.
 constexpr double cost_of_no_bound = 100;  ///< Beyond all the others together.
-/// In place of `cost_of_a_detour` for a whole appointment's load, which fills each further hop too.
-constexpr double cost_of_a_loaded_detour = 0.3;
 
 /// The order in which messages take a frame's room.
 enum class Tier : std::uint8_t { pressed, fitting, unfit, spare, hopeless };
 
 }  // namespace
 
-Upward::Upward(const SlotClock& clock, WaysUp& ways, Queue& queue, Random& random)
+Upward::Upward(const SlotClock& clock, WaysUp& ways, Queue& queue, Random& random, const Fitted::Upward& fitted)
     : clock_(clock),
       ways_(ways),
       queue_(queue),
       random_(random),
+      fitted_(fitted),
       backoff_(clock),
-      spill_backoff_(clock, least_spill_success) {}
+      spill_backoff_(clock, fitted_.least_spill_success) {}
 
 bool Upward::Option::fits(const Queued& item, Duration wait) const {
     const Message& message = item.message;
@@ -97,7 +74,7 @@ std::optional<Slot> Upward::choose_appointment(Instant now, Instant from, bool h
         };
         double bits = 0;
         for (const Queued& item : queue_.items()) bits += item.waits(Direction::up) ? item.bits : 0;
-        const bool is_light = !hurry && bits <= resting_fill * static_cast<double>(byte_bits * slot.body_bytes);
+        const bool is_light = !hurry && bits <= fitted_.resting_fill * static_cast<double>(byte_bits * slot.body_bytes);
         const bool wants_news = !link->plan.gateway && now > link->news_at + stale_news;
         while (is_light && slot.cycle <= link->appointments[index].search.rests_until() &&
                !(wants_news && is_news_cycle(link->plan.neighbour, slot.cycle)) &&
@@ -211,15 +188,15 @@ double Upward::cost(Instant now, const Option& window, const Queued& first, std:
     const bool harms = link.neighbour == first.from || WaysUp::level(now, *slot.link) < first.rank;
     // A relay that has lost its appointments needs every window that it can get, and a message may have little time.
     const double haste =
-        std::max(slot.preempts ? 1 : cost_of_waiting, 1 / cycles(std::max(first.message.expires - now, 1us)));
+        std::max(slot.preempts ? 1 : fitted_.cost_of_waiting, 1 / cycles(std::max(first.message.expires - now, 1us)));
     const bool replaces_appointment = ways_.appointed() != nullptr && !ways_.works(now, *ways_.appointed());
     const double lacking_room = replaces_appointment ? 1 - static_cast<double>(slot.body_bytes) / max_body_bytes : 0;
-    return haste * cycles(slot.first_bit - now) + cost_of_a_try / slot.link->window_chance(now, slot.index) +
-           cost_of_queues * cycles(window.queues.wait) +
-           cost_of_haste * std::max(0.0, 1 + cycles(window.arrival(first) - first.turn)) +
-           (replaces_appointment ? cost_of_a_loaded_detour : cost_of_a_detour) * detours +
-           (slot.holds(waiting_bits) ? 0 : cost_of_leaving + cost_of_no_room * lacking_room) +
-           cost_of_chance * random_.uniform() + (harms ? cost_of_harm : 0) +
+    return haste * cycles(slot.first_bit - now) + fitted_.cost_of_a_try / slot.link->window_chance(now, slot.index) +
+           fitted_.cost_of_queues * cycles(window.queues.wait) +
+           fitted_.cost_of_haste * std::max(0.0, 1 + cycles(window.arrival(first) - first.turn)) +
+           (replaces_appointment ? fitted_.cost_of_a_loaded_detour : fitted_.cost_of_a_detour) * detours +
+           (slot.holds(waiting_bits) ? 0 : fitted_.cost_of_leaving + fitted_.cost_of_no_room * lacking_room) +
+           fitted_.cost_of_chance * random_.uniform() + (harms ? fitted_.cost_of_harm : 0) +
            (window.fits(first) ? 0 : cost_of_no_bound);
 }
 
@@ -250,7 +227,7 @@ std::optional<Slot> Upward::choose_window(Instant now, Instant from) {
         if (!slot.holds(first->bits) || window.is_hopeless(*first)) continue;
         if (appointment && (!is_worth(window, spill) ||
                             (slot.cycle == spill_cycle_ && spills_ >= most_spills && !ways_.has_ample_windows()) ||
-                            slot.link->window_chance(now, slot.index) < least_spill_chance))
+                            slot.link->window_chance(now, slot.index) < fitted_.least_spill_chance))
             continue;
         if (const double price = cost(now, window, *first, waiting_bits); best == nullptr || price < least) {
             best = &window;
@@ -309,8 +286,8 @@ void Upward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& pa
                 appointment = option(now, *next);
         }
         const auto takes = [&](const Option& window) {
-            return window.fits(item) &&
-                   (!slot.appointed || window.slot.link->window_chance(now, window.slot.index) >= least_spill_chance);
+            return window.fits(item) && (!slot.appointed || window.slot.link->window_chance(now, window.slot.index) >=
+                                                                fitted_.least_spill_chance);
         };
         return (appointment && appointment->fits(item)) ||
                (backoff(now).open_at(item.rank) <= now && std::ranges::any_of(windows_, takes));
@@ -358,7 +335,7 @@ void Upward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& pa
     if (is_turn_of_all(slot)) note_left_behind(now, here);
     if (slot.appointed && packer.is_full() && packed_bits > 0 && packer.data().parcels.empty()) {
         const auto room = static_cast<double>(byte_bits * slot.body_bytes - data_overhead_bits);
-        density_ += learning_rate * (packed_bits / room - density_);
+        density_ += fitted_.learning_rate * (packed_bits / room - density_);
     }
     packer.part_tags_if_room();
 }
@@ -395,10 +372,10 @@ void Upward::on_try(Instant now, const Slot& slot, bool delivered) {
         shedding_.on_carried(item.bits);
         if (slot.link->plan.gateway) merging_.on_taken(now, slot.link->plan.neighbour, item.message);
     }
-    if (had_messages || slot.appointed) ways_.success += learning_rate * ((delivered ? 1 : 0) - ways_.success);
+    if (had_messages || slot.appointed) ways_.success += fitted_.learning_rate * ((delivered ? 1 : 0) - ways_.success);
     if (slot.appointed) {
         missed_appointment_ = !delivered;
-        appointed_success_ += learning_rate * ((delivered ? 1 : 0) - appointed_success_);
+        appointed_success_ += fitted_.learning_rate * ((delivered ? 1 : 0) - appointed_success_);
     } else if (had_messages) {
         const double usual = !is_turn_of_all(slot) && ways_.has_ample_windows() ? appointed_success_ : 1;
         (is_turn_of_all(slot) || is_swamped_ ? backoff_ : spill_backoff_).on_try(now, delivered, usual);
@@ -449,7 +426,7 @@ FlowRank Upward::level(Instant now) const {
 }
 
 bool Upward::is_crowded() const {
-    return shedding_.is_crowded() || ways_.success < crowded_success ||
+    return shedding_.is_crowded() || ways_.success < fitted_.crowded_success ||
            (!ways_.all().empty() && ways_.all().front().link->news.crowded);
 }
 
@@ -491,7 +468,7 @@ std::optional<PathReport> Upward::assess(Instant now, const FlowSpec& flow, cons
     } else if (link.is_broken() && link.failing_since() < now - cycles_before_search * clock_.timing.cycle()) {
         report.verdict = Verdict::weak_link;
     } else if (!fits(report.bound) &&
-               !fits(ways_.bound(*way, excess, verdict_q(std::min(flow.q, hopeful_q), offered.pace)))) {
+               !fits(ways_.bound(*way, excess, verdict_q(std::min(flow.q, fitted_.hopeful_q), offered.pace)))) {
         report.verdict = report.strict_verdict;
     }
     return report;

@@ -11,6 +11,7 @@
 #include "punctual/mesh/forward/ways_up.hpp"
 #include "punctual/mesh/forward/window_backoff.hpp"
 #include "punctual/mesh/link/hop_watch.hpp"
+#include "punctual/mesh/plan/fitted.hpp"
 
 namespace punctual::mesh {
 
@@ -20,7 +21,7 @@ namespace punctual::mesh {
 /// the room that the others leave.
 class Upward {
 public:
-    Upward(const SlotClock& clock, WaysUp& ways, Queue& queue, Random& random);
+    Upward(const SlotClock& clock, WaysUp& ways, Queue& queue, Random& random, const Fitted::Upward& fitted);
 
     /// The next turn of an appointment that is worth using. With `hurry`, none is left unused.
     [[nodiscard]] std::optional<Slot> choose_appointment(Instant now, Instant from, bool hurry);
@@ -87,6 +88,7 @@ private:
     WaysUp& ways_;
     Queue& queue_;
     Random& random_;
+    const Fitted::Upward& fitted_;
     Merging merging_;
     Shedding shedding_;
     WindowBackoff backoff_;

@@ -45,7 +45,10 @@ struct Saved {
 
 Coordinator::Coordinator(Instant now, const RootCarrierPorts& ports, Joining& joining, PlanRunner& runner,
                          SendToPeer send_to_peer)
-    : view_{.self = ports.config.address, .hardware = ports.config.hardware, .host = ports.host},
+    : view_{.self = ports.config.address,
+            .hardware = ports.config.hardware,
+            .fitted = ports.config.fitted,
+            .host = ports.host},
       setup_(ports.config.hardware),
       radios_(ports.radios.size()),
       random_seed_(ports.config.random_seed),
@@ -91,7 +94,9 @@ void Coordinator::compute(std::function<Computed<Result>()> work, std::function<
 
 void Coordinator::fulfil_order(Address asker, Dispatcher::Ticket ticket, PlanOrder order) {
     compute<std::vector<EncodedPlan>>(
-        [order = std::move(order), hardware = view_.hardware] { return fulfil(order, hardware); },
+        [order = std::move(order), hardware = view_.hardware, fitted = view_.fitted] {
+            return fulfil(order, hardware, *fitted);
+        },
         [this, asker, ticket](Instant now, const std::vector<EncodedPlan>& plans) {
             asker == view_.self ? acting_->dispatcher.on_plans(now, ticket, plans) : send(asker, Plans{ticket, plans});
         });
@@ -113,26 +118,27 @@ void Coordinator::follow_epoch(Instant now) {
     for (auto& [address, peer] : peers_) peer.has_our_knowledge = peer.gave_its_knowledge = false;
     review_at_ = now;
     if (!time) return;
-    Dispatcher::Ports ports{
-        .order =
-            [this](Address gateway, Dispatcher::Ticket ticket, PlanOrder order) {
-                gateway == view_.self ? fulfil_order(gateway, ticket, std::move(order))
-                                      : send(gateway, Order{ticket, std::move(order)});
-            },
-        .divide =
-            [this](std::uint64_t round, PlanOrder plant) {
-                compute<std::vector<Members>>(
-                    [plant = std::move(plant), hardware = view_.hardware] { return divide(plant, hardware); },
-                    [this, round](Instant at, const std::vector<Members>& regions) {
-                        acting_->dispatcher.on_regions(at, round, regions);
-                    });
-            },
-        .issue =
-            [this](Instant at, const PlanUpdate& update) {
-                const Knowledge news{.plans = update};
-                send_to_all(news);
-                learn(at, news);
-            }};
+    Dispatcher::Ports ports{.order =
+                                [this](Address gateway, Dispatcher::Ticket ticket, PlanOrder order) {
+                                    gateway == view_.self ? fulfil_order(gateway, ticket, std::move(order))
+                                                          : send(gateway, Order{ticket, std::move(order)});
+                                },
+                            .divide =
+                                [this](std::uint64_t round, PlanOrder plant) {
+                                    compute<std::vector<Members>>(
+                                        [plant = std::move(plant), hardware = view_.hardware, fitted = view_.fitted] {
+                                            return divide(plant, hardware, *fitted);
+                                        },
+                                        [this, round](Instant at, const std::vector<Members>& regions) {
+                                            acting_->dispatcher.on_regions(at, round, regions);
+                                        });
+                                },
+                            .issue =
+                                [this](Instant at, const PlanUpdate& update) {
+                                    const Knowledge news{.plans = update};
+                                    send_to_all(news);
+                                    learn(at, news);
+                                }};
     acting_.emplace(Acting{Dispatcher(view_, std::move(ports)), Courier(view_, joining_, radios_, random_seed_),
                            PlanKeeper(view_.self, radios_, view_.hardware, time->epoch),
                            Surveyor(view_.hardware, Random(random_seed_)),

@@ -11,9 +11,10 @@ namespace {
 /// For unpacking a node's survey, and checking and packing its plan.
 constexpr Duration work_for_a_node = 50us;
 
-PlanningTask to_task(const PlanOrder& order, Hardware hardware) {
+PlanningTask to_task(const PlanOrder& order, Hardware hardware, const Fitted& fitted) {
     if (!order.channels.empty()) hardware.channels = order.channels;
-    return {hardware, order.members.gateways, order.members.devices, order.flows, from_reports(order.survey, hardware)};
+    return {hardware, order.members.gateways, order.members.devices, order.flows, from_reports(order.survey, hardware),
+            fitted};
 }
 
 /// Empty if a part can't be read.
@@ -60,15 +61,15 @@ std::vector<Address> Members::nodes() const {
     return all;
 }
 
-Computed<std::vector<Members>> divide(const PlanOrder& plant, const Hardware& hardware) {
-    const auto [tasks, work] = divide(to_task(plant, hardware));
+Computed<std::vector<Members>> divide(const PlanOrder& plant, const Hardware& hardware, const Fitted& fitted) {
+    const auto [tasks, work] = divide(to_task(plant, hardware, fitted));
     Computed<std::vector<Members>> regions{.work = work + work_for_a_node * std::ssize(plant.survey)};
     for (const PlanningTask& task : tasks) regions.result.push_back({task.gateways, task.devices});
     return regions;
 }
 
-Computed<std::vector<EncodedPlan>> fulfil(const PlanOrder& order, const Hardware& hardware) {
-    PlanningTask task = to_task(order, hardware);
+Computed<std::vector<EncodedPlan>> fulfil(const PlanOrder& order, const Hardware& hardware, const Fitted& fitted) {
+    PlanningTask task = to_task(order, hardware, fitted);
     const Plan running = decode_all(order.running, hardware);
     if (!running.empty()) add_vanished_links(running, task.survey);
     const auto [plan, work] = order.is_first ? plan_sound_part(task, make_plan) : plan_all_or_none(task, running);

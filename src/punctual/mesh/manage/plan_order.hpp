@@ -54,10 +54,11 @@ struct PlanOrder {
 };
 
 /// The regions of a whole plant.
-Computed<std::vector<Members>> divide(const PlanOrder& plant, const Hardware& hardware);
+Computed<std::vector<Members>> divide(const PlanOrder& plant, const Hardware& hardware, const Fitted& fitted);
 
 /// Empty if the plan did not pass the checker.
-Computed<std::vector<EncodedPlan>> fulfil(const PlanOrder& order, const Hardware& hardware);
+Computed<std::vector<EncodedPlan>> fulfil(const PlanOrder& order, const Hardware& hardware,
+                                          const Fitted& fitted = default_fitted);
 
 }  // namespace mesh
 }  // namespace punctual

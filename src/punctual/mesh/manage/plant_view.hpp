@@ -58,6 +58,7 @@ inline NetworkTime issued_at(PlanVersion version) { return NetworkTime{static_ca
 struct PlantView {
     Address self{};
     Hardware hardware;  ///< With the channels that new plans are to use.
+    const Fitted* fitted = &default_fitted;
     RootCarrierHost& host;
     Lists lists;
     SurveyPool survey;

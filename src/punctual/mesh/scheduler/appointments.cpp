@@ -9,35 +9,10 @@
 namespace punctual::mesh::scheduler {
 namespace {
 
-/// Where there is time, an appointment holds this many times its planned load, to catch up after a failure.
-constexpr double wanted_room = 1.23;
-/// Added to a planned load, since a frame takes only whole messages.
-constexpr double packing_bits = 60;
-/// How many times that room a gateway gives, if it has the time.
-constexpr double gateway_surplus = 2;
-/// The same for any parent whose children may burst beyond their planned load.
-constexpr double most_burst_room = 3;
-/// With that room, a relay can carry as much again for a neighbour that has died.
-constexpr double room_for_a_rescue = 2 / wanted_room;
-constexpr double patient_cycles = 9;
-/// In bits of `shortfall`: a child that is a tenth short of its wanted room gets no second appointment.
-constexpr double least_gain = 8;
 /// The most of its time that a device sends in appointments.
 constexpr int most_sending_ticks = cycle_ticks * 2 / 3;
 /// What a relay of commands keeps free of further appointments. With none, its windows bunch and valves miss.
 constexpr int command_ticks = cycle_ticks / 4;
-
-// Costs are in units of the appointment's own failure.
-/// For each cycle that its readings then wait on their way.
-constexpr double waiting_cost = 0.33;
-/// Taken off for each cycle that it is apart from another of its link.
-constexpr double spread_gain = 0.33;
-/// Beyond its first channel's, for a second or third spare. A link that moves to a worse one mostly harms others.
-constexpr double most_spare_cost = 0.3;
-/// For leaving no room for one that is still to be placed, or for splitting a full gateway's gap.
-constexpr double crowding_out_cost = 10;
-/// For splitting its parent's free time.
-constexpr double fragment_cost = 0.06;
 
 /// A child's part of its parent's time: some appointments of one length.
 struct Share {
@@ -102,7 +77,8 @@ public:
         const auto wanted_length = [&] {
             double bits = radio.appointed_bits;
             for (const DraftSlot& slot : radio.way_up->appointments) bits -= sizes_.bits_in(slot.length);
-            return bits > 0 ? sizes_.slot(std::max<double>((bits + packing_bits) * wanted_room, essential_bits(radio)))
+            return bits > 0 ? sizes_.slot(std::max<double>((bits + fitted_.packing_bits) * fitted_.wanted_room,
+                                                           essential_bits(radio)))
                             : 0;
         };
         for (int length = wanted_length(); length >= sizes_.slot(essential_bits(radio));) {
@@ -172,8 +148,8 @@ private:
 
     /// 1 when the share holds its child's planned load with the wanted room.
     [[nodiscard]] double served(const Share& share) const {
-        const double bits = draft_.radios[share.child].appointed_bits + packing_bits;
-        return share.count * usable_bits(share) / (bits * wanted_room);
+        const double bits = draft_.radios[share.child].appointed_bits + fitted_.packing_bits;
+        return share.count * usable_bits(share) / (bits * fitted_.wanted_room);
     }
 
     /// A flow is promised whole or not at all, so slots that hold most of a bulky one gain nothing.
@@ -259,7 +235,7 @@ private:
         if (!draft_.is_full_gateway(parent)) ticks -= static_cast<int>(std::min(radio.window_share, 0.2) * cycle_ticks);
         // A gateway's time has no other use, so its children get longer frames, which let them catch up sooner.
         const double enough = draft_.is_full_gateway(parent) ? std::numeric_limits<double>::infinity()
-                              : draft_.is_gateway(parent)    ? gateway_surplus
+                              : draft_.is_gateway(parent)    ? fitted_.gateway_surplus
                                                              : 1;
         const std::vector<int> gaps = gaps_of(radio.calendar);
         while (!shares.empty() && !lengthen(shares, ticks, gaps, enough)) shares.pop_back();
@@ -272,14 +248,15 @@ private:
         for (;;) {
             std::vector<Share> best = shares;
             for (std::size_t place = 0; place < shares.size(); ++place) {
-                if (shortfall(shares[place]) < least_gain) continue;
+                if (shortfall(shares[place]) < fitted_.least_gain) continue;
                 std::vector<Share> more = shares;
                 Share& grown = more[place];
                 grown.length = sizes_.slot(SlotSizes::most_bits);
                 for (++grown.count; is_futile(grown) && grown.count * grown.length < cycle_ticks;) ++grown.count;
                 if (draft_.is_full_gateway(parent) && !may_shorten_others(shares[place]) && !fit_in_full(more, gaps))
                     continue;
-                if (lengthen(more, ticks, gaps, enough) && total_shortfall(more) + least_gain < total_shortfall(best))
+                if (lengthen(more, ticks, gaps, enough) &&
+                    total_shortfall(more) + fitted_.least_gain < total_shortfall(best))
                     best = more;
             }
             if (best == shares) return with_room_for_bursts(shares, ticks - ticks_for_windows(radio), gaps);
@@ -304,13 +281,15 @@ private:
                                                           const std::vector<int>& gaps) const {
         // Readings in a hurry have more use for the windows that longer slots would displace.
         const auto can_wait = [&](const Share& share) {
-            return sizes_.in_cycles(draft_.radios[share.child].needs.deadline) >= patient_cycles;
+            return sizes_.in_cycles(draft_.radios[share.child].needs.deadline) >= fitted_.patient_cycles;
         };
+        // A relay can then carry as much again for a neighbour that has died.
+        const double room_for_a_rescue = 2 / fitted_.wanted_room;
         double enough = has_time_to_spare(draft_) && std::ranges::all_of(shares, can_wait) ? room_for_a_rescue : 1;
         for (const Share& share : shares)
             enough = std::max(enough, peak_bits(share.child) / draft_.radios[share.child].appointed_bits);
         std::vector<Share> longer = shares;
-        const bool gains = lengthen(longer, ticks, gaps, std::min(enough, most_burst_room)) &&
+        const bool gains = lengthen(longer, ticks, gaps, std::min(enough, fitted_.most_burst_room)) &&
                            std::ranges::equal(longer, shares, std::greater_equal{}, &Share::length, &Share::length);
         return gains ? longer : shares;
     }
@@ -364,13 +343,13 @@ private:
         const DraftRadio& child = draft_.radios[slot.from];
         const int end = slot.start + slot.length;
         const double haste = turns_for(child.needs.deadline, sizes_);
-        double cost = haste * waiting_cost * draft_.ticks_to_gateway(slot.to, end) / cycle_ticks;
+        double cost = haste * fitted_.waiting_cost * draft_.ticks_to_gateway(slot.to, end) / cycle_ticks;
         if (calendar.at(slot.start - 1) == Booking::free && calendar.at(end) == Booking::free)
-            cost += draft_.is_full_gateway(slot.to) ? crowding_out_cost : fragment_cost;
+            cost += draft_.is_full_gateway(slot.to) ? fitted_.crowding_out_cost : fitted_.fragment_cost;
         int nearest = cycle_ticks;
         for (const DraftSlot& other : child.way_up->appointments)
             nearest = std::min(nearest, ticks_apart(other.start, slot.start));
-        return cost - haste * haste * spread_gain * nearest / cycle_ticks;
+        return cost - haste * haste * fitted_.spread_gain * nearest / cycle_ticks;
     }
 
     bool place(RadioIndex child, RadioIndex parent, int length, const std::vector<Share>& waiting) {
@@ -387,7 +366,7 @@ private:
         for (const int start : starts) {
             slot.start = start;
             double base = time_cost(slot) + 1e-4 * draft_.random.uniform();
-            if (base < least && !leaves_room(slot, waiting)) base += crowding_out_cost;
+            if (base < least && !leaves_room(slot, waiting)) base += fitted_.crowding_out_cost;
             for (const ChannelIndex channel : draft_.model.band()) {
                 const double cost = base + failures[channel] + costs_.total[start][channel];
                 if (cost >= least || (unspoilt[start] & channel_bit(channel)) == 0) continue;
@@ -402,6 +381,7 @@ private:
     }
 
     Draft& draft_;
+    const Fitted::Appointments& fitted_ = draft_.fitted.appointments;
     const SlotSizes& sizes_;
     int largest_command_bits_ = 0;
     CollisionCosts costs_{};
@@ -430,7 +410,8 @@ void choose_channels(Draft& draft, DraftSlot& slot, CollisionCosts& costs) {
     slot.channels.clear();
     for (const auto& [cost, channel] : ranked) {
         // One spare is worth having at any cost.
-        const bool useless = slot.channels.size() >= 2 && cost > ranked.front().first + most_spare_cost;
+        const bool useless =
+            slot.channels.size() >= 2 && cost > ranked.front().first + draft.fitted.appointments.most_spare_cost;
         if (useless || slot.channels.size() == most_appointment_channels) break;
         slot.channels.push_back({channel, costs.risk[slot.start][channel]});
     }

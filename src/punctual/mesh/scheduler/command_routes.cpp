@@ -9,29 +9,7 @@
 namespace punctual::mesh::scheduler {
 namespace {
 
-// Costs are about the milliseconds that a command loses, at 250 kbit/s. They were fitted with those of tree.cpp.
 constexpr double ms_per_tick = 0.1;
-constexpr double route_hop_cost = 2.5;
-/// A valve is judged by its slowest commands, which meet several times the mean of retries and waits.
-constexpr double retry_weight = 6;
-constexpr double waiting_weight = 1.5;
-/// For each that a relay passes on in a cycle, during which it is deaf.
-constexpr double other_command_cost = 1.35;
-/// A link that fails more than this does so for seconds at a time, which no retry mends. A busy relay is better.
-constexpr double weak_failure = 0.25;
-constexpr double weakness_cost = 3000;
-constexpr double route_air_cost = 1.4;
-/// A command waits for a busy relay, and pre-empts its children. The first ring can least afford that.
-constexpr double route_busy_relay_cost = 80;
-/// Of that cost. With more, a chain of busy relays would cost more than one link that fails most tries.
-constexpr double most_busy_share = 0.25;
-constexpr double busy_gateway_cost = 33;
-/// What a frame takes of a radio that is kept for commands, with its wait for a window. In a gap, frames follow each
-/// other.
-constexpr double time_per_slot = 1.15;
-/// A new link costs the plan a dozen windows, and a command that joins a busy link often shares a frame.
-constexpr double new_link_cost = 0.8;
-constexpr double new_detour_link_cost = 2;
 
 /// Each valve is routed this often, since the first ones are routed blind to the rest.
 constexpr int route_passes = 2;
@@ -41,17 +19,14 @@ constexpr int most_route_windows = 12;
 constexpr int fewest_windows = most_route_windows / 2;
 /// For a path whose slots alone take this share of the deadline. On ten hops they halved the commands lost.
 constexpr int tight_windows = 16;
-constexpr double tight_share = 0.17;
 /// A gateway's radio serves many links, and is idle from the end of each frame until some window opens.
 constexpr int most_gateway_windows = 20;
-/// The share of its commands that a detour is planned for.
-constexpr double detour_share = 0.03;
 
 /// The fewest, if they leave time for two dozen tries and each hop's first wait.
-int windows_for(const ValveDemand& valve, std::size_t hops, const SlotSizes& sizes) {
+int windows_for(const ValveDemand& valve, std::size_t hops, const SlotSizes& sizes, const Fitted::Routes& fitted) {
     const double on_air = static_cast<double>(hops) * sizes.slot(valve.needs.largest_bits) / cycle_ticks;
     const double chances = (sizes.in_cycles(valve.needs.deadline) - on_air) * fewest_windows;
-    if (on_air > tight_share * sizes.in_cycles(valve.needs.deadline)) return tight_windows;
+    if (on_air > fitted.tight_share * sizes.in_cycles(valve.needs.deadline)) return tight_windows;
     return chances >= static_cast<double>(24 + hops) ? fewest_windows : most_route_windows;
 }
 
@@ -84,11 +59,11 @@ CommandRouter::CommandRouter(Draft& draft)
             const auto quality = draft.model.quality(neighbour.radio, device);
             if (!quality || !sends_commands(draft, neighbour.radio)) continue;
             const double failure = quality->window_failure;
-            const double weakness = std::max(failure - weak_failure, 0.0);
+            const double weakness = std::max(failure - fitted_.weak_failure, 0.0);
             const Inlet inlet{
                 draft.model[neighbour.radio].node, device,
-                weakness_cost * weakness * weakness + route_air_cost * draft.air_price() * quality->footprint,
-                1 + retry_weight * failure * (0.4 + 0.6 * failure) / (1.05 - failure)};
+                fitted_.weakness_cost * weakness * weakness + fitted_.air_cost * draft.air_price() * quality->footprint,
+                1 + fitted_.retry_weight * failure * (0.4 + 0.6 * failure) / (1.05 - failure)};
             // A gateway's radios come in a row, and it sends on the best.
             if (inlets.empty() || inlets.back().from != inlet.from) inlets.push_back(inlet);
             if (inlet.tries < inlets.back().tries) inlets.back() = inlet;
@@ -101,8 +76,9 @@ CommandRouter::CommandRouter(Draft& draft)
 
 void CommandRouter::price_relays(std::span<const double> busy) {
     for (const RadioIndex radio : draft_.model.all())
-        busy_costs_[radio] = route_busy_relay_cost * (std::min(busy[radio] * (busy[radio] + 0.3), most_busy_share) +
-                                                      draft_.radios[radio].window_share / 2);
+        busy_costs_[radio] =
+            fitted_.busy_relay_cost * (std::min(busy[radio] * (busy[radio] + 0.3), fitted_.most_busy_share) +
+                                       draft_.radios[radio].window_share / 2);
 }
 
 const std::bitset<cycle_ticks>& CommandRouter::clear_starts(RadioIndex node, int slot) {
@@ -133,7 +109,7 @@ double CommandRouter::try_time(Inlet& inlet, int slot) {
         if (tick < cycle_ticks) waits += wait;
     }
     draft_.work.add(1, 1us);
-    return inlet.times.emplace_back(slot, least + waiting_weight * ms_per_tick * waits / cycle_ticks).second;
+    return inlet.times.emplace_back(slot, least + fitted_.waiting_weight * ms_per_tick * waits / cycle_ticks).second;
 }
 
 void CommandRouter::count_routes() {
@@ -146,7 +122,7 @@ void CommandRouter::count_routes() {
 /// With the wait behind other commands.
 double CommandRouter::relay_cost(RadioIndex device) const {
     const double commands = draft_.radios[device].commands;
-    return busy_costs_[device] + other_command_cost * commands * (1 + commands / 10);
+    return busy_costs_[device] + fitted_.other_command_cost * commands * (1 + commands / 10);
 }
 
 /// Of one more frame. It rises with the share of the gateway's time for commands that is in use.
@@ -163,8 +139,8 @@ double CommandRouter::gateway_price(RadioIndex gateway) const {
     const double radios = draft_.model[gateway].node_radios;
     const double appointed = static_cast<double>(roles.appointed_radios);
     const double free_radios = radios - appointed * (roles.full ? roles.appointed_share : 0.75);
-    return 1 + busy_gateway_cost *
-                   std::pow((appointed < radios ? time_per_slot : 1) * ticks / cycle_ticks / free_radios, 3);
+    return 1 + fitted_.busy_gateway_cost *
+                   std::pow((appointed < radios ? fitted_.time_per_slot : 1) * ticks / cycle_ticks / free_radios, 3);
 }
 
 /// A relay on a new route may get a new neighbour on each side.
@@ -232,7 +208,7 @@ void CommandRouter::reroute(std::size_t valve, bool within_tables) {
     std::map<RadioIndex, double> prices;
     const auto extra_cost = [&](const Inlet& inlet) -> std::optional<double> {
         if (within_tables && !fits_tables(inlet, draft_.demand.valves[valve], inlet.to == device)) return std::nullopt;
-        if (!draft_.is_gateway(inlet.from)) return new_link_cost / (1 + 8 * inlet.commands);
+        if (!draft_.is_gateway(inlet.from)) return fitted_.new_link_cost / (1 + 8 * inlet.commands);
         if (!prices.contains(inlet.from)) prices[inlet.from] = gateway_price(inlet.from);
         // It needs a frame if no other command is waiting.
         const double company = inlet.commands * gathering_cycles(draft_, inlet.from);
@@ -290,7 +266,7 @@ void CommandRouter::route(std::span<const std::size_t> valves) {
         if (!draft_.is_planned(demand.device)) continue;
         // The valves before it have filled some tables.
         reroute(valve, true);
-        const int windows = windows_for(demand, routes_[valve].size(), draft_.sizes);
+        const int windows = windows_for(demand, routes_[valve].size(), draft_.sizes, fitted_);
         auto hops = static_cast<int>(routes_[valve].size());
         for (const Inlet* inlet : routes_[valve]) {
             const bool is_first = windows >= most_route_windows && draft_.is_gateway(inlet->from);
@@ -315,7 +291,7 @@ void CommandRouter::add_detours(std::size_t valve) {
     const auto hops_from = [&](RadioIndex node) { return node == demand.device ? 0 : routes.at(node).way.hops; };
 
     std::vector<std::pair<double, RadioIndex>> ends;
-    const auto add_end = [&](RadioIndex node) { ends.emplace_back(2 * route_hop_cost * hops_from(node), node); };
+    const auto add_end = [&](RadioIndex node) { ends.emplace_back(2 * fitted_.hop_cost * hops_from(node), node); };
     for (std::size_t hop = main.size() - 1; hop > 0; --hop) {
         add_end(main[hop]->to);
         const RadioIndex start = main[hop - 1]->from;
@@ -324,13 +300,14 @@ void CommandRouter::add_detours(std::size_t valve) {
                 draft_.is_gateway(inlet.from) || inlet.from == demand.device || routes.contains(inlet.from);
             if ((taken && inlet.from != start) || !fits_tables(inlet, demand, false)) return std::nullopt;
             const DraftLink* const link = draft_.find_link(inlet.from, inlet.to, Link::Use::down);
-            return link != nullptr && link->messages > 0 ? 0 : new_detour_link_cost;
+            return link != nullptr && link->messages > 0 ? 0 : fitted_.new_detour_link_cost;
         };
         const Route detour = search(
             demand, ends, [&](RadioIndex node) { return node == start; }, extra_cost);
         for (std::size_t left = detour.size(); left > 0; --left) {
             const Inlet& inlet = *detour[left - 1];
-            const DraftRoute::Way way{&enter(inlet, demand, detour_share, fewest_windows), hops_from(inlet.to) + 1};
+            const DraftRoute::Way way{&enter(inlet, demand, fitted_.detour_share, fewest_windows),
+                                      hops_from(inlet.to) + 1};
             if (inlet.from == start) {
                 routes[start].detour = way;
             } else {

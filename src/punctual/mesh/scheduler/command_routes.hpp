@@ -57,6 +57,7 @@ private:
                  ExtraCost extra_cost);
 
     Draft& draft_;
+    const Fitted::Routes& fitted_ = draft_.fitted.routes;
     std::vector<std::vector<Inlet>> inlets_;          ///< By the device that they lead to.
     std::vector<std::vector<const Inlet*>> outlets_;  ///< By gateway.
     std::vector<double> busy_costs_;

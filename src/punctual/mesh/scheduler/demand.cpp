@@ -19,26 +19,8 @@ constexpr int most_brief_periods = 7;
 /// What a message costs, on average, by differing in form from the one before it.
 constexpr int form_change_bits = 6;
 
-/// The share of the gateways' receiving time to plan for. Beyond it, reserves for flows that may never burst crowd out
-/// the rest. A full gateway's children pack their frames, so it gets further.
-constexpr double planned_share = 0.42;
-constexpr double planned_share_when_full = 0.7;
-/// Some headroom is always planned, so that a flow that may burst weighs more than one that can't.
-constexpr double least_headroom = 0.01;
-/// A gateway is full if readings take this share of its radios' time, which leaves too little for windows.
-constexpr double full_share = 0.25;
 /// With more receiving radios, the first ring of relays fills before the gateway does.
 constexpr std::size_t most_radios_when_full = 2;
-/// What a busy gateway's frame holds, on average.
-constexpr double commands_in_frame = 3;
-/// A gateway with two radios gives one to commands if they take this share of a radio's time.
-constexpr double command_radio_share = 0.4;
-/// A gateway's radio that also sends commands keeps a gap for them, within these shares of a cycle.
-constexpr double least_gap_share = 0.18;
-constexpr double most_gap_share = 0.6;
-/// Commands come in bunches, and those that a lone radio's gap can't hold spoil its appointments. On Marrowind they
-/// spoilt one in five (journal/mesh-one-radio.md).
-constexpr double lone_gap_slack = 1.35;
 
 Message message_of(Kind kind, std::size_t payload_bytes) {
     Message message{.kind = kind};
@@ -128,10 +110,11 @@ double radios_for(const std::vector<Load>& loads, const SlotSizes& sizes) {
 }
 
 /// How many radios it takes to send these commands.
-double radios_for(const std::vector<ValveDemand>& valves, const SlotSizes& sizes) {
+double radios_for(const std::vector<ValveDemand>& valves, const SlotSizes& sizes, const Fitted::Demand& fitted) {
     double ticks = 0;
     for (const ValveDemand& valve : valves)
-        ticks += valve.commands / commands_in_frame * sizes.slot(valve.bits / valve.commands * commands_in_frame);
+        ticks += valve.commands / fitted.commands_in_frame *
+                 sizes.slot(valve.bits / valve.commands * fitted.commands_in_frame);
     return ticks / cycle_ticks;
 }
 
@@ -155,18 +138,22 @@ std::vector<ValveDemand> valves_of(const PlacedFlows& flows, const SlotSizes& si
 }
 
 /// Both loads are one gateway's, in radios: readings with half of their headroom, and commands at their fastest.
-GatewayRoles roles_of(RadioIndex node, std::size_t radios, double readings, double commands, const SlotSizes& sizes) {
-    const bool spares_one_of_two = radios == 2 && commands > command_radio_share && readings < planned_share_when_full;
-    const bool spares_two = radios >= 6 && (commands > command_radio_share ||
-                                            readings < planned_share_when_full * static_cast<double>(radios - 2));
+GatewayRoles roles_of(RadioIndex node, std::size_t radios, double readings, double commands, const SlotSizes& sizes,
+                      const Fitted::Demand& fitted) {
+    const bool spares_one_of_two =
+        radios == 2 && commands > fitted.command_radio_share && readings < fitted.planned_share_when_full;
+    const bool spares_two =
+        radios >= 6 && (commands > fitted.command_radio_share ||
+                        readings < fitted.planned_share_when_full * static_cast<double>(radios - 2));
     const std::size_t spared = spares_two ? 2 : radios >= 3 || spares_one_of_two ? 1 : 0;
     const std::size_t appointed = radios - spared;
-    const bool full = appointed <= most_radios_when_full && readings > full_share * static_cast<double>(appointed);
+    const bool full =
+        appointed <= most_radios_when_full && readings > fitted.full_share * static_cast<double>(appointed);
     // What full slots leave over would only be cut into short ones.
     const double slot_share = static_cast<double>(sizes.slot(SlotSizes::most_bits)) / cycle_ticks;
     const double for_commands =
-        full && radios == 1 ? lone_gap_slack * commands : commands / static_cast<double>(radios);
-    double gap = std::clamp(for_commands, least_gap_share, most_gap_share);
+        full && radios == 1 ? fitted.lone_gap_slack * commands : commands / static_cast<double>(radios);
+    double gap = std::clamp(for_commands, fitted.least_gap_share, fitted.most_gap_share);
     if (full) gap += std::fmod(1 - gap, slot_share);
     return {node, appointed, full, spared == 0 ? 1 - gap : 1};
 }
@@ -192,7 +179,7 @@ Demand estimate_demand(const PlanningTask& task, const LinkModel& model, const S
         demand.needs[*device].include(upward_needs(flow, sizes));
     }
     demand.valves = valves_of(flows, sizes);
-    const double commands = radios_for(demand.valves, sizes);
+    const double commands = radios_for(demand.valves, sizes, task.fitted.demand);
 
     const auto radios_at = [&](Headroom headroom) {
         return radios_for(loads_at(headroom, flows, model, sizes), sizes);
@@ -204,14 +191,16 @@ Demand estimate_demand(const PlanningTask& task, const LinkModel& model, const S
     double capacity = 0;
     for (const RadioIndex node : model.all()) {
         if (!model[node].gateway || model[node].node != node) continue;
-        const GatewayRoles roles =
-            roles_of(node, model[node].node_radios, (least + most) / 2 / gateways, commands / gateways, sizes);
+        const GatewayRoles roles = roles_of(node, model[node].node_radios, (least + most) / 2 / gateways,
+                                            commands / gateways, sizes, task.fitted.demand);
         capacity += static_cast<double>(roles.appointed_radios) * roles.appointed_share *
-                    (roles.full ? planned_share_when_full : planned_share);
+                    (roles.full ? task.fitted.demand.planned_share_when_full : task.fitted.demand.planned_share);
         demand.gateways.push_back(roles);
     }
     const auto share_that_fits = [&](double without, double with) {
-        return with > without ? std::clamp((capacity - without) / (with - without), least_headroom, 1.0) : 1;
+        return with > without
+                   ? std::clamp((capacity - without) / (with - without), task.fitted.demand.least_headroom, 1.0)
+                   : 1;
     };
     demand.loads = loads_at({share_that_fits(calm, least), share_that_fits(least, most)}, flows, model, sizes);
     demand.calm_loads = loads_at({0, 0}, flows, model, sizes);

@@ -159,7 +159,7 @@ private:
         std::map<std::size_t, std::size_t> places;
         for (std::size_t cell = 0; cell < regions.size(); ++cell) {
             const auto [place, is_new] = places.emplace(regions[cell], tasks.size());
-            if (is_new) tasks.push_back({.hardware = plant_.hardware});
+            if (is_new) tasks.push_back({.hardware = plant_.hardware, .fitted = plant_.fitted});
             tasks[place->second].gateways.push_back(plant_.gateways[cell]);
         }
         const auto task_of = [&](Address address) -> PlanningTask* {

@@ -7,16 +7,6 @@
 namespace punctual::mesh::scheduler {
 namespace {
 
-/// What a failure costs, where that of a leaf's reading costs 1. A command has a short deadline and a high q.
-constexpr double command_weight = 9;
-/// An appointment's costs its readings a whole cycle, and grows with their number.
-constexpr double appointment_weight = 1.7;
-constexpr double bits_per_appointment_weight = 200;
-/// Collisions matter most on the links that bursts have come to. So an appointment is kept clear for this many times
-/// its mean messages, and for a frame this much longer than its mean. Less lets windows fall on its frames' tails.
-constexpr double burst_growth = 1.6;
-constexpr double burst_frame_growth = 3;
-constexpr double tries_per_message = 1.15;
 /// A sender prefers its other windows to one that pre-empts an appointment.
 constexpr float pre_empting_use = 0.25F;
 
@@ -24,6 +14,7 @@ constexpr float pre_empting_use = 0.25F;
 
 Draft::Draft(const PlanningTask& task)
     : hardware(task.hardware),
+      fitted(task.fitted),
       model(task),
       sizes(task.hardware),
       demand(estimate_demand(task, model, sizes)),
@@ -106,17 +97,20 @@ Exchange Draft::appointment_exchange(const DraftSlot& slot) const {
     const DraftRadio& sender = radios[slot.from];
     const double mean_bits = sender.load.bits * (is_gateway(slot.to) ? sender.load.last_hop_share() : 1) /
                              std::max(std::ceil(sender.appointed_bits / SlotSizes::most_bits), 1.0);
-    const double bits = std::min<double>(mean_bits * burst_frame_growth, sizes.bits_in(slot.length));
-    const double use = std::max(1 - std::exp(-burst_growth * sender.load.messages), 1.0 / cycles_per_long_ack);
+    const double bits = std::min<double>(mean_bits * fitted.collisions.burst_frame_growth, sizes.bits_in(slot.length));
+    const double use =
+        std::max(1 - std::exp(-fitted.collisions.burst_growth * sender.load.messages), 1.0 / cycles_per_long_ack);
     return {.from = slot.from,
             .to = slot.to,
             .frame_ticks = sizes.frame(bits),
             .use = static_cast<float>(use),
-            .weight = static_cast<float>(appointment_weight * (1 + bits / bits_per_appointment_weight))};
+            .weight = static_cast<float>(fitted.collisions.appointment_weight *
+                                         (1 + bits / fitted.collisions.bits_per_appointment_weight))};
 }
 
 Exchange Draft::window_exchange(const DraftLink& link, RadioIndex from, RadioIndex to) const {
-    const double tries = std::max(link.messages * tries_per_message / std::max(link.wanted_windows, 1), 1e-6);
+    const double tries =
+        std::max(link.messages * fitted.collisions.tries_per_message / std::max(link.wanted_windows, 1), 1e-6);
     const double use = 1 - std::exp(-tries);
     const double in_frame = tries / use;
     const double message_bits = link.messages > 0 ? link.bits / link.messages : link.needs.largest_bits;
@@ -126,7 +120,7 @@ Exchange Draft::window_exchange(const DraftLink& link, RadioIndex from, RadioInd
             .direction = link.direction(),
             .frame_ticks = sizes.frame(message_bits * in_frame),
             .use = static_cast<float>(use),
-            .weight = static_cast<float>((commands ? command_weight : 1) * in_frame)};
+            .weight = static_cast<float>((commands ? fitted.collisions.command_weight : 1) * in_frame)};
 }
 
 void Draft::add_appointment(DraftLink& link, DraftSlot slot) {

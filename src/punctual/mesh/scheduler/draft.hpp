@@ -121,6 +121,7 @@ struct Draft {
     [[nodiscard]] int ticks_to_gateway(RadioIndex radio, int tick) const;
 
     const Hardware& hardware;
+    const Fitted& fitted;
     Work work;
     const LinkModel model;
     const SlotSizes sizes;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "punctual/core/flow.hpp"
+#include "punctual/mesh/plan/fitted.hpp"
 #include "punctual/mesh/plan/plan.hpp"
 #include "punctual/mesh/plan/survey.hpp"
 
@@ -27,6 +28,7 @@ struct PlanningTask {
     std::vector<Address> devices;  ///< Sorted. The plan uses no others, even if the survey tells of them.
     std::vector<FlowSpec> flows;   ///< Of those devices.
     Survey survey;
+    Fitted fitted;
 };
 
 /// A result, and the time that a real core needs for it, by a count that is the same in every run.

@@ -9,59 +9,13 @@
 namespace punctual::mesh::scheduler {
 namespace {
 
-// Costs are in units of one radio's whole time. The weights were fitted on Marrowind, `works`, `hall` and `skid`: see
-// journal/mesh-scheduler.md.
-
 constexpr int tree_passes = 40;
 constexpr int passes_per_routing = 8;
-constexpr double first_temperature = 0.018;
 
-/// An appointment is sized for the mean load, this many deviations, and the repeats.
-constexpr double reserved_deviations = 1.2;
-constexpr double repeats = 1.11;
-/// From this many messages a cycle, a link's own frames would queue for its windows.
-constexpr double most_window_messages = 0.9;
-/// For each message: a hop, and the failures of its link. A full gateway has no time to make up for a failed frame,
-/// but a higher price leaves it too few children to share the load.
-constexpr double hop_cost = 0.1;
-constexpr double appointment_failure_cost = 2.1;
-constexpr double full_gateway_failure_cost = 8;
-constexpr double window_failure_cost = 3;
 /// No load moves a device to a link that is poorer than this, which has about 5 dB of margin. A higher limit spreads
 /// load better, but lets a lesser flow push a promised one onto a link that the survey has overrated.
 constexpr float poor_failure = 0.3F;
-/// For each hop, and each unit of `Load::haste`.
-constexpr double haste_cost = 0.05;
-/// Windows are shared and their frames unplanned, so they need this many times the time that they use.
-constexpr double window_slack = 1.8;
-constexpr double gateway_window_slack = 7.7;
-/// The price of a busy relay rises with the fourth power of its load. A sixth of it lost 0.02 more at a relay's death.
-constexpr double tree_busy_relay_cost = 18;
-constexpr double full_gateway_cost = 2.5;
-/// For more slots than fit at their full length, which would all be shortened and hold less together. At a
-/// tenth of this, `hall` got slots that took one bulky reading each, and lost 0.04 of its share.
-constexpr double extra_slot_cost = 300;
-/// For a full gateway's slot that is planned to be fuller than `easy_fill`. It gained 0.1 of the flows on `works`.
-constexpr double overfilling_cost = 3;
-constexpr double easy_fill = 0.7;
-/// A relay that passes commands on needs this much of its time free for their windows, and more for each command.
-constexpr double command_relay_share = 0.35;
-constexpr double share_per_command = 0.24;
 
-/// Heavy devices behind a relay that would be busier than this are planned for less than they ask. The rest would be
-/// shed anyway, and its price would send every flow there over links that hardly work.
-constexpr double most_busy = 0.65;
-constexpr double most_busy_with_commands = 0.45;
-/// A device is heavy while it is planned for more than so many bits in a cycle.
-constexpr double light_bits = 150;
-
-/// Bursts get less room where rivals would take more than this share of each channel's time. Without the limit, crowds
-/// on five channels lose 0.1 to 0.2 of their share to collisions. A lower one costs a plant whose sensors all burst.
-constexpr double most_air = 0.33;
-/// Likewise behind a relay whose free time would hold fewer of its longest commands. It comes in pieces, which must
-/// also meet its neighbours'.
-constexpr double free_slots = 6;
-constexpr double least_relay_headroom = 0.25;
 /// Over the noise: a rival that drowns half of the frames of a usual link.
 constexpr float drowning_db = 11;
 constexpr float drowning_deviation_db = 6;
@@ -125,6 +79,7 @@ private:
     void commit();
 
     Draft& draft_;
+    const Fitted::Tree& fitted_ = draft_.fitted.tree;
     CommandRouter& router_;
     std::vector<Vertex> vertices_;
     double slot_share_;  ///< Of the cycle, for a slot with an empty frame.
@@ -172,15 +127,16 @@ TreeSearch::TreeSearch(Draft& draft, CommandRouter& router)
 TreeSearch::Price TreeSearch::price(const Uplink& link, const Load& load) const {
     const Vertex& parent = vertices_[link.to];
     const LinkQuality& quality = link.quality;
-    const double hop = load.messages * hop_cost + load.haste * haste_cost;
+    const double hop = load.messages * fitted_.hop_cost + load.haste * fitted_.haste_cost;
 
-    double bits =
-        (load.bits + reserved_deviations * std::sqrt(load.bits_variance)) * repeats / std::max(quality.delivery, 0.5F);
+    double bits = (load.bits + fitted_.reserved_deviations * std::sqrt(load.bits_variance)) * fitted_.repeats /
+                  std::max(quality.delivery, 0.5F);
     if (parent.gateway) bits *= load.last_hop_share() * (parent.full != nullptr ? taken_share_ : 1);
     constexpr double one_message_bits = 100;
     const double share =
         std::max(bits / SlotSizes::most_bits, 1.0) * slot_share_ + std::max(bits, one_message_bits) * bit_share_;
-    const double failure_cost = parent.full != nullptr ? full_gateway_failure_cost : appointment_failure_cost;
+    const double failure_cost =
+        parent.full != nullptr ? fitted_.full_gateway_failure_cost : fitted_.appointment_failure_cost;
     Price appointed{
         share, share,
         share * (1 + air_price_ * quality.footprint) + hop + load.messages * quality.appointment_failure * failure_cost,
@@ -190,16 +146,17 @@ TreeSearch::Price TreeSearch::price(const Uplink& link, const Load& load) const 
         const double frames = bits / SlotSizes::most_bits;
         const double slots = std::max(std::round(frames + 0.1), 1.0);
         appointed.receiving = slots * full_slot_share_;
-        appointed.cost += overfilling_cost * slots * square(std::max(frames / slots - easy_fill, 0.0));
+        appointed.cost += fitted_.overfilling_cost * slots * square(std::max(frames / slots - fitted_.easy_fill, 0.0));
         return appointed;
     }
-    if (load.messages >= most_window_messages) return appointed;
+    if (load.messages >= fitted_.most_window_messages) return appointed;
 
     const double failure = quality.window_failure;
     const double sending = (load.messages * slot_share_ + load.bits * bit_share_) * (1 + failure);
-    const double receiving = sending * (parent.gateway ? gateway_window_slack : window_slack) + slot_share_ / 4;
-    const double cost = sending * window_slack * (1 + air_price_ * quality.footprint) + slot_share_ / 4 + hop +
-                        load.messages * failure * (0.3 + 2 * failure) * window_failure_cost;
+    const double receiving =
+        sending * (parent.gateway ? fitted_.gateway_window_slack : fitted_.window_slack) + slot_share_ / 4;
+    const double cost = sending * fitted_.window_slack * (1 + air_price_ * quality.footprint) + slot_share_ / 4 + hop +
+                        load.messages * failure * (0.3 + 2 * failure) * fitted_.window_failure_cost;
     return appointed.cost < cost ? appointed : Price{sending, receiving, cost};
 }
 
@@ -209,11 +166,12 @@ double TreeSearch::strain(RadioIndex radio, double more_busy) const {
     const auto cost = [&](double busy) {
         if (vertex.full != nullptr) {
             const double fill = busy / vertex.full->appointed_share;
-            return full_gateway_cost * square(square(fill)) + extra_slot_cost * std::max(fill - 1.05, 0.0);
+            return fitted_.full_gateway_cost * square(square(fill)) +
+                   fitted_.extra_slot_cost * std::max(fill - 1.05, 0.0);
         }
         busy += vertex.kept_for_commands;
         // From 70% on, a relay's appointments stop fitting between each other.
-        return tree_busy_relay_cost * (square(square(busy)) + 6 * square(std::max(busy - 0.7, 0.0)));
+        return fitted_.busy_relay_cost * (square(square(busy)) + 6 * square(std::max(busy - 0.7, 0.0)));
     };
     return cost(vertex.busy + more_busy) - cost(vertex.busy);
 }
@@ -355,9 +313,10 @@ void TreeSearch::keep_time_for_commands() {
     for (const RadioIndex radio : draft_.model.all()) {
         const double commands = vertices_[radio].gateway ? 0 : draft_.radios[radio].commands;
         const double slot = static_cast<double>(slots[radio]) / cycle_ticks;
-        const double kept = std::max(command_relay_share, (free_slots - 1) * slot) + commands * share_per_command;
-        vertices_[radio].most_busy_for_bursts = commands > 0 ? 1 - free_slots * slot : unreachable;
-        vertices_[radio].kept_for_commands = commands > 0 ? std::min(kept, 2 * command_relay_share) : 0;
+        const double kept = std::max(fitted_.command_relay_share, (fitted_.free_slots - 1) * slot) +
+                            commands * fitted_.share_per_command;
+        vertices_[radio].most_busy_for_bursts = commands > 0 ? 1 - fitted_.free_slots * slot : unreachable;
+        vertices_[radio].kept_for_commands = commands > 0 ? std::min(kept, 2 * fitted_.command_relay_share) : 0;
     }
 }
 
@@ -387,7 +346,7 @@ void TreeSearch::set_load(RadioIndex device, const Load& load) {
 
 /// For each radio, the share of each channel's time that frames take which could drown its own.
 std::vector<double> TreeSearch::air_in_use() const {
-    const double command_share = slot_share_ + light_bits * bit_share_;
+    const double command_share = slot_share_ + fitted_.light_bits * bit_share_;
     std::vector<double> shares(vertices_.size());
     for (const RadioIndex radio : draft_.model.all()) {
         for (const auto& [rival, drowns] : vertices_[radio].rivals)
@@ -403,10 +362,10 @@ void TreeSearch::cut_headroom() {
     constexpr double kept = 0.9;
     const std::vector<double> air = air_in_use();
     const auto has_room = [&](RadioIndex radio) {
-        return air[radio] <= most_air && vertices_[radio].busy <= vertices_[radio].most_busy_for_bursts;
+        return air[radio] <= fitted_.most_air && vertices_[radio].busy <= vertices_[radio].most_busy_for_bursts;
     };
     for (const RadioIndex device : draft_.model.all()) {
-        if (vertices_[device].up == nullptr || vertices_[device].headroom < least_relay_headroom) continue;
+        if (vertices_[device].up == nullptr || vertices_[device].headroom < fitted_.least_relay_headroom) continue;
         RadioIndex relay = device;
         while (vertices_[relay].up != nullptr && has_room(relay)) relay = vertices_[relay].up->to;
         const Load& own = draft_.demand.loads[device];
@@ -420,12 +379,12 @@ void TreeSearch::cut_headroom() {
 
 void TreeSearch::cut_quotas() {
     constexpr double kept = 0.8;
-    const auto has_time = [](const Vertex& relay) {
-        return relay.busy <= (relay.kept_for_commands > 0 ? most_busy_with_commands : most_busy);
+    const auto has_time = [this](const Vertex& relay) {
+        return relay.busy <= (relay.kept_for_commands > 0 ? fitted_.most_busy_with_commands : fitted_.most_busy);
     };
     for (const RadioIndex device : draft_.model.all()) {
         const Load& own = draft_.demand.loads[device];
-        if (own.bits <= light_bits) continue;
+        if (own.bits <= fitted_.light_bits) continue;
         RadioIndex relay = device;
         while (vertices_[relay].up != nullptr && has_time(vertices_[relay])) relay = vertices_[relay].up->to;
         if (vertices_[relay].up == nullptr) continue;
@@ -464,7 +423,7 @@ void TreeSearch::run() {
     for (int pass = 0; pass < tree_passes; ++pass) {
         if (pass > 0 && pass % passes_per_routing == 0) keep_time_for_commands();
         // The last fifth of the passes only go downhill.
-        const double temperature = first_temperature * std::max(1 - pass / (0.8 * tree_passes), 0.0);
+        const double temperature = fitted_.first_temperature * std::max(1 - pass / (0.8 * tree_passes), 0.0);
         for (std::size_t left = devices.size(); left > 0; --left) {
             std::swap(devices[left - 1], devices[draft_.random.below(static_cast<std::uint32_t>(left))]);
             const RadioIndex device = devices[left - 1];

@@ -14,27 +14,9 @@ constexpr std::size_t leaf_rescues = 1;
 constexpr int relay_rescue_windows = 3;
 constexpr int most_windows = 12;
 
-/// The shares of a leaf's messages that are planned for its parent, and for each alternate.
-constexpr double parent_share = 0.8;
-constexpr double alternate_share = 0.2;
-/// In a cycle: what overflows a device's appointments, and what goes by a rescue link on average.
-constexpr double overflow_messages = 0.07;
-constexpr double rescue_messages = 0.01;
 /// A window for overflow is not worth having unless two usual readings fit.
 constexpr int overflow_bits = 220;
 
-// Costs are about the milliseconds that a reading loses, at 250 kbit/s. They were fitted with those of tree.cpp.
-constexpr double appointed_hop_cost = 5;
-constexpr double window_hop_cost = 11;
-constexpr double busy_relay_cost = 20;
-constexpr double failure_cost = 25;
-constexpr double scarce_time_cost = 1.5;
-constexpr double command_cost = 3;
-constexpr double air_cost = 3;
-/// For a rescue link whose way ends in the same child of a gateway as an earlier one's.
-constexpr double same_branch_cost = 4;
-/// For an alternate whose way ends in the device's own relay of the first ring, which is where overflow begins.
-constexpr double own_branch_cost = 10;
 constexpr float most_failure = 0.6F;
 
 struct Candidate {
@@ -63,17 +45,19 @@ RadioIndex branch_of(const Draft& draft, RadioIndex node) {
 }
 
 double way_cost(const Draft& draft, RadioIndex node) {
+    const Fitted::WaysUp& fitted = draft.fitted.ways_up;
     const DraftRadio& first = draft.radios[node];
-    double cost = command_cost * first.commands + busy_relay_cost * first.window_share;
+    double cost = fitted.command_cost * first.commands + fitted.busy_relay_cost * first.window_share;
     for (const DraftRadio* relay = &first; relay->way_up != nullptr; relay = &draft.radios[relay->way_up->to]) {
-        cost += (relay->is_appointed() ? appointed_hop_cost : window_hop_cost) +
-                busy_relay_cost * std::pow(relay->calendar.busy() + relay->window_share, 3);
+        cost += (relay->is_appointed() ? fitted.appointed_hop_cost : fitted.window_hop_cost) +
+                fitted.busy_relay_cost * std::pow(relay->calendar.busy() + relay->window_share, 3);
     }
     return cost;
 }
 
 /// The neighbours that have time for a frame of `bits` when the device has, in the order of their costs.
 std::vector<Candidate> candidates(Draft& draft, RadioIndex device, const PerTick<int>& own_runs, int bits) {
+    const Fitted::WaysUp& fitted = draft.fitted.ways_up;
     const int slot = draft.sizes.window_slot(bits, Direction::up);
     std::vector<Candidate> found;
     for (const auto neighbour : draft.model[device].neighbours) {
@@ -85,9 +69,9 @@ std::vector<Candidate> candidates(Draft& draft, RadioIndex device, const PerTick
         for (int tick = 0; tick < cycle_ticks; ++tick) starts += std::min(runs[tick], own_runs[tick]) >= slot ? 1 : 0;
         draft.work.add(1, 3us);
         if (starts == 0) continue;
-        const Candidate candidate{way_cost(draft, node) + failure_cost * quality->window_failure +
-                                      scarce_time_cost / (static_cast<double>(starts) / cycle_ticks + 0.05) +
-                                      air_cost * draft.air_price() * quality->footprint,
+        const Candidate candidate{way_cost(draft, node) + fitted.failure_cost * quality->window_failure +
+                                      fitted.scarce_time_cost / (static_cast<double>(starts) / cycle_ticks + 0.05) +
+                                      fitted.air_cost * draft.air_price() * quality->footprint,
                                   node, quality->window_failure};
         // A gateway's radios come in a row.
         if (found.empty() || found.back().node != node) found.push_back(candidate);
@@ -109,8 +93,9 @@ void size_link(DraftLink& link, const DraftRadio& sender, int windows, double me
     link.needs = {sender.needs.deadline, window_bits(sender)};
 }
 
-double window_messages(const DraftRadio& radio) {
-    return radio.is_appointed() ? overflow_messages : radio.load.messages;
+double window_messages(const Draft& draft, const DraftRadio& radio) {
+    const Fitted::WaysUp& fitted = draft.fitted.ways_up;
+    return radio.is_appointed() ? fitted.overflow_messages : radio.load.messages;
 }
 
 /// A full gateway's gaps are for commands.
@@ -128,6 +113,7 @@ double fill_of(const Draft& draft, RadioIndex device) {
 /// A relay's alternates are relays nearer to a gateway or, in the first ring, emptier ones. A leaf's are relays, or
 /// leaves nearer to a gateway. So none makes a loop.
 void add_alternates(Draft& draft, RadioIndex device) {
+    const Fitted::WaysUp& fitted = draft.fitted.ways_up;
     const DraftRadio& radio = draft.radios[device];
     const auto makes_no_loop = [&](RadioIndex node) {
         const int deeper = draft.radios[node].depth - radio.depth;
@@ -142,7 +128,7 @@ void add_alternates(Draft& draft, RadioIndex device) {
 
     for (Candidate& candidate : found) {
         if (radio.is_appointed() && branch_of(draft, candidate.node) == branch_of(draft, device))
-            candidate.cost += own_branch_cost;
+            candidate.cost += fitted.own_branch_cost;
     }
     std::ranges::sort(found);
     std::size_t added = 0;
@@ -151,12 +137,13 @@ void add_alternates(Draft& draft, RadioIndex device) {
             !draft.may_link(device, candidate.node))
             continue;
         size_link(draft.link(device, candidate.node, Link::Use::alternate), radio,
-                  in_a_hurry(draft, radio) ? turns + 1 : 1, alternate_share * window_messages(radio));
+                  in_a_hurry(draft, radio) ? turns + 1 : 1, fitted.alternate_share * window_messages(draft, radio));
         if (++added == alternates) return;
     }
 }
 
 void add_rescues(Draft& draft, RadioIndex device) {
+    const Fitted::WaysUp& fitted = draft.fitted.ways_up;
     const DraftRadio& radio = draft.radios[device];
     const RadioIndex parent = radio.way_up->to;
     const auto avoids_parent = [&](RadioIndex node) {
@@ -178,9 +165,9 @@ void add_rescues(Draft& draft, RadioIndex device) {
         const RadioIndex node = std::ranges::min(found).node;
         std::erase_if(found, [&](const Candidate& candidate) { return candidate.node == node; });
         if (!draft.may_link(device, node)) continue;
-        size_link(draft.link(device, node, Link::Use::rescue), radio, windows, rescue_messages);
+        size_link(draft.link(device, node, Link::Use::rescue), radio, windows, fitted.rescue_messages);
         for (Candidate& other : found) {
-            if (branch_of(draft, other.node) == branch_of(draft, node)) other.cost += same_branch_cost;
+            if (branch_of(draft, other.node) == branch_of(draft, node)) other.cost += fitted.same_branch_cost;
         }
         --left;
     }
@@ -189,13 +176,15 @@ void add_rescues(Draft& draft, RadioIndex device) {
 }  // namespace
 
 void size_parent_links(Draft& draft, RadioIndex device) {
+    const Fitted::WaysUp& fitted = draft.fitted.ways_up;
     const DraftRadio& radio = draft.radios[device];
     DraftLink& up = *radio.way_up;
     const int turns = turns_for(radio.needs.deadline, draft.sizes);
     const int for_load = static_cast<int>(radio.load.messages + 2 * radio.load.bits / SlotSizes::most_bits);
     const int as_leaf = (in_a_hurry(draft, radio) ? 3 * turns : 2) + for_load;
     const int for_overflow = draft.is_full_gateway(up.to) ? 0 : 2 * turns - 1;
-    size_link(up, radio, radio.is_appointed() ? for_overflow : as_leaf, parent_share * window_messages(radio));
+    size_link(up, radio, radio.is_appointed() ? for_overflow : as_leaf,
+              fitted.parent_share * window_messages(draft, radio));
     up.essential_bits = std::max(radio.needs.largest_bits, SlotSizes::parcel_bits);
 
     DraftLink& down = draft.link(up.to, device, Link::Use::down);
