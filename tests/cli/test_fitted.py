@@ -5,15 +5,15 @@ from program import ProgramTest
 
 
 class Fitted(ProgramTest):
-    def frames(self, *options: str) -> int:
-        return int(json.loads(self.punctual("sim", "plant", "--json", *options))["frames"])
+    def delays(self, *options: str) -> object:
+        return json.loads(self.punctual("sim", "plant", "--json", *options))["delay_ms"]
 
     def test_a_constant_reaches_the_scheduler_and_the_forwarding(self) -> None:
         self.punctual("init", "plant")
-        usual = self.frames()
-        self.assertEqual(self.frames("--set", "mesh.tree.hop_cost=0.1"), usual)
-        for setting in "mesh.routes.tight_share=0", "mesh.upward.cost_of_chance=2", "mesh.downward.random_window_cost=90":
-            self.assertNotEqual(self.frames("--set", setting), usual, setting)
+        usual = self.delays()
+        self.assertEqual(self.delays("--set", "mesh.tree.hop_cost=0.1"), usual)
+        for setting in "tree.window_slack=500", "upward.cost_of_chance=20", "downward.random_window_cost=90":
+            self.assertNotEqual(self.delays("--set", f"mesh.{setting}"), usual, setting)
 
     def test_a_slip_is_named(self) -> None:
         self.punctual("init", "plant")

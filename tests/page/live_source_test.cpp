@@ -74,7 +74,7 @@ TEST(LiveSource, AValvesLoadFollowsItsCommandsIntoAnAlarm) {
     builder.add_device(Role::gateway, {0, 0});
     builder.add_device(Role::gateway, {-5, 0});
     const std::size_t device = builder.add_device(Role::actuator, {5, 0});
-    const FlowId valve = builder.add_flow(
+    const std::size_t valve = builder.add_flow(
         device, {.direction = Direction::down, .period = 250ms, .min_period = 100ms, .deadline = 200ms, .q = 0.9});
     sim::Simulation simulation(builder.plant, {.events = {{50s, {}, event::Alarm{{valve}, 100ms}}}});
     sim::ControllerNode& observer = simulation.add_controller({.name = "page", .role = ControllerRole::observer});

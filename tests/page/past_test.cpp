@@ -383,7 +383,7 @@ json loads_with_a_valve_at(std::uint8_t hops) {
     source.board.advance(TrueTime{9s});
     source.board.add_change(1, report::change_of({{}, TrueTime{1s}, "admitted"}));
     source.board.add_path(0, path_row({.hops = 1, .parent = static_cast<Address>(gateway)}, TrueTime{2s}));
-    source.board.add_path(1, path_row({.hops = hops, .parent = static_cast<Address>(repeater)}, TrueTime{2s}));
+    source.board.add_path(1, path_row({.hops = hops, .parent = static_cast<Address>(repeater)}, TrueTime{2s}), 4);
     json loads = json::array();
     const json moment = json::parse(moment_document(source, 2));
     for (const json& device : moment["devices"]) loads.push_back({device["load"], device.value("untraced", 0.0)});
