@@ -1,7 +1,5 @@
 #include <gmock/gmock.h>
 
-#include <ranges>
-
 #include "controller/bench.hpp"
 
 // How long a valve goes without a command as it passes from one running controller to another.
@@ -91,7 +89,8 @@ TEST_P(Handover, TellsTheSuccessorTheLastConfirmedCommand) {
     run_for(1s);
     const ConfirmedCommand last = listener.changes.at(0).last_confirmed.value();
     const auto is_the_primarys = [&](const wire::Command& sent) { return term_of(sent.serial) == primary.held_term; };
-    EXPECT_EQ(last.payload, std::ranges::find_if(std::views::reverse(gateways[0].commands), is_the_primarys)->payload);
+    const auto& commands = gateways[0].commands;
+    EXPECT_EQ(last.payload, std::find_if(commands.rbegin(), commands.rend(), is_the_primarys)->payload);
     EXPECT_NEAR(to_ms(now - last.obeyed), 1125, 126);
 }
 

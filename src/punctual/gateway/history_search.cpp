@@ -1,7 +1,6 @@
 #include "punctual/gateway/history_search.hpp"
 
 #include <algorithm>
-#include <ranges>
 
 namespace punctual {
 namespace {
@@ -142,7 +141,9 @@ void HistorySearch::take_change(wire::HistoryRow change) {
 
 void HistorySearch::finish() {
     reply_.too_many_changes = !changes_;
-    if (changes_) std::ranges::copy(std::views::values(*changes_), std::back_inserter(reply_.changes));
+    if (changes_) {
+        for (const auto& [serial, change] : *changes_) reply_.changes.push_back(change);
+    }
     std::size_t bytes = 0;
     for (auto& [serial, alike] : rows_) {
         if (bytes > max_page_bytes) {
