@@ -184,7 +184,7 @@ class Commands(PythonTest):
             self.assertEqual([(row.values, row.outcome, row.issuer) for row in commands],
                              [({"speed": 900, "run": True}, "confirmed", "operator")])
             self.assertEqual([row.units["speed"] for row in commands], ["rpm"])
-            self.assertIs([row for row in plant.history("XV.OUT") if row.quality == "good"][-1].value, False)
+            self.assertIs([row for row in plant.history("XV.OUT") if row.quality != "fail_safe"][-1].value, False)
             self.assertEqual([(row.serial, row.payload.hex(), row.fault) for row in plant.history("FT.PV", end=end)],
                              [(row["serial"], row["payload"], row.get("fault", ""))
                               for row in self.attempt("history", "FT.PV", "--to", end.isoformat())])

@@ -1,8 +1,6 @@
 // What history says of a controller that could not write its own last marks.
 #include <gmock/gmock.h>
 
-#include <ranges>
-
 #include "stories/story.hpp"
 
 namespace punctual {
@@ -178,14 +176,14 @@ protected:
     /// For how many seconds history has the flow admitted between these times.
     double admitted_s(FlowId flow, Duration from, Duration to) {
         Duration admitted{};
-        Duration until = to;
-        for (const std::vector<HistoryRow> rows = history({flow, RowKind::status});
-             const HistoryRow& row : std::views::reverse(rows)) {
-            const Duration at = std::clamp<Duration>(row.at - sim::midnight, from, until);
-            if (row.code == number(FlowState::admitted)) admitted += until - at;
-            until = at;
+        bool is_admitted = false;
+        for (const HistoryRow& row : history({flow, RowKind::status})) {
+            const Duration at = std::clamp<Duration>(row.at - sim::midnight, from, to);
+            if (is_admitted) admitted += at - from;
+            from = at;
+            is_admitted = row.code == number(FlowState::admitted);
         }
-        return to_seconds(admitted);
+        return to_seconds(is_admitted ? admitted + to - from : admitted);
     }
 };
 INSTANTIATE_TEST_SUITE_P(PausedOrCutOff, ReturningPrimary, testing::Bool());
