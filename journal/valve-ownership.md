@@ -39,17 +39,19 @@ Each controller tells every gateway its *stance* on each valve: it waits, asks f
 
 ## What each part gains
 
-These are gaps between two commands at a valve of 250 ms, live, over 50 of each, played by a model who had not written the code (`tools/check_handovers.py`). The release failed safe 174 times in that check, and this design never.
+These are gaps between two commands at a valve of 250 ms, live, over 50 of each, played by a model who had not written the code (`tools/check_handovers.py`; [the whole trial](handover-trial.md)). The release failed safe 174 times in that check, and this design never.
 
 | upset | longest gap | what makes it so |
 |---|---|---|
-| kill | 0.88 s, median 0.31 s | a closed link vacates the valve at once. In a shorter run, a like figure was the gap of the freeze that followed |
+| kill | 0.50 s, median 0.25 s | a closed link vacates the valve at once. This row is from 50 kills alone, played by the author: in a mixed run, the check can charge a kill with the gap of a freeze that follows |
 | freeze | 1.05 s | the 600 ms of silence, as before. Only here does the longer default watchdog matter |
 | planned stop | 0.49 s | closing vacates the valve at once, and `finish` commands until the standby has won |
 | `take_over` | 0.46 s | the ouster asks only once it has a way to the valve |
 | `send --take-over` and back | 0.30 s | the same, and the ousted controller asks as soon as `send` closes |
 
 That tester also played 800 overlapping faults on plants of two to five gateways: splits, kills, freezes, lost, old and slow disks, old `.boot` files and crossed takeovers. In 470 tenures, no valve obeyed an earlier controller after a later one.
+
+Of the swarm's seeds 1 to 300, none broke a promise, `unfenced` or `shared_window`. Six left a flow out after the faults, against eleven at 779c9f2a. That run had the other fixes of the same day, and lacked the last rule of the next section.
 
 ## Wires that are cut for good
 
