@@ -13,6 +13,7 @@ and a link gets its meter for lesser commands only when it needs one. No decisio
 | 779c9f2a | 12 | 10 | 152,168 | not measured |
 | before the fix | 12 | 2 | 139,736 | 4 |
 | with it | 72 | 1 | 134,784 | 2, at most 143,344 |
+| with it, once a majority granted each valve | 24 | 0 | 123,272 | 1, at 135,992 |
 
 The second row has other draws than the first, so its gain is luck or the work of other changes. The figures count 4 KB of the simulated application, and leave out the moment in which a plan replaces another.
 
