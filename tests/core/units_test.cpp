@@ -17,7 +17,8 @@ TEST(Units, AreTheSameInTheirUsualSpellings) {
 
 TEST(Units, KeepOneMeaningWhenTheyReturnInAnotherSpelling) {
     std::vector<FormatRevision> past;
-    for (const char* units : {"degC", "degF", "°C", "degC"}) past.push_back({.variables = {{.units = units}}});
+    for (const char* units : {"degC", "degF", "°C", "degC"})
+        past.push_back({.payload_bytes = 4, .variables = {{.units = units}}});
     const auto original = [&](std::size_t i) { return Fillings(past).original(meaning_of(past[i].variables)); };
     EXPECT_EQ(original(2), original(3));
     EXPECT_NE(original(2), original(1));
