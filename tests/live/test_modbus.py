@@ -2,6 +2,7 @@
 import csv
 import math
 import os
+import shutil
 import signal
 import socket
 import struct
@@ -199,7 +200,12 @@ class Modbus(LiveTest):
     def test_values_keep_to_their_word_order_and_range(self) -> None:
         limited = FLOWS.replace(",q", ",q,min,max").replace("down,250,500,0.9", "down,250,500,0.9,0,100")
         (self.plant / "flows.csv").write_text(limited)
-        self.start("run", self.plant)
+        state = self.scratch / "state"
+        self.enterContext(mock.patch.dict(os.environ, PUNCTUAL_STATE=str(state)))
+        self.start("run", self.plant, "--state", state, "--without", "PT-1")
+        eventually(self.readings)
+        # A simulated sensor keeps within the limits of its file, so this one runs from a copy that no edit reaches.
+        self.start("devices", shutil.copytree(state / "devices", self.scratch / "field"), "PT-1")
         server = self.serve("--allow-writes", "--low-word-first")
         addresses = self.register_map()
         valve = addresses["PV-1.OUT"]
