@@ -63,7 +63,8 @@ TEST_F(Openings, OfAControllerThatIsCutOffAreRefusedAfterARestartAsItsCommandsWo
     restart_device();
     SetUp();
     EXPECT_FALSE(is_answered(later, {.cut_off = true}));
-    EXPECT_NE(term_of(gateway.proofs.back().next_serial), term_of(later));
+    EXPECT_EQ(drops.count(DropReason::fenced), 1);
+    EXPECT_TRUE(is_answered(later)) << "its controller has a majority again";
 }
 
 }  // namespace
