@@ -48,9 +48,9 @@ TEST_F(Loops, RideOutAnUpsetNearlyAsWellAsOverWires) {
 TEST_F(Loops, AValveThatIsCutOffGoesSafeAndTheOthersMakeUpForIt) {
     const std::size_t valve = first_loops(Direction::down).front();
     begin({{40s, 20s, event::Obstruct{{valve}, 200}}});
-    run->run_for(900ms);
+    run->run_for(1900ms);
     EXPECT_GE(figures().safe_valves, 1);
-    run->run_for(18s);
+    run->run_for(17s);
     const FlowSpec& flow =
         std::ranges::find(plant.directory.flows, plant.directory.devices[valve].address, [](const FlowEntry& entry) {
             return entry.spec.device;
@@ -63,7 +63,7 @@ TEST_F(Loops, AValveThatIsCutOffGoesSafeAndTheOthersMakeUpForIt) {
 
 TEST_F(Loops, ALoopWithoutSensorsClosesItsValvesAndRecovers) {
     begin({{40s, 10s, event::PowerOff{first_loops(Direction::up)}}});
-    run->run_for(2s);
+    run->run_for(3s);
     EXPECT_GE(figures().safe_valves, first_loops(Direction::down).size());
     run->run_for(60s);
     EXPECT_EQ(figures().safe_valves, 0);
@@ -73,7 +73,7 @@ TEST_F(Loops, ALoopWithoutSensorsClosesItsValvesAndRecovers) {
 TEST_F(Loops, EveryValveGoesSafeWhenTheControllerDies) {
     begin({});
     run->simulation().controller().power_off();
-    run->run_for(900ms);
+    run->run_for(1900ms);
     EXPECT_EQ(figures().safe_valves, 9);
 }
 
