@@ -118,12 +118,14 @@ void play(const swarm::Trial& trial, std::size_t victim, TrueTime died, const st
     const Run run(trial, victim, died);
     const auto& [failures, ledger, states, watch] = run;
     count_replication(run, directory, counts);
+    int not_back = 0;
     for (const auto& [flow, lean] : watch.leaning) {
         if (lean <= 0 || !states.admitted(flow, died)) continue;
         const FlowEntry& entry = directory.flows[number(flow)];
         const bool back = states.admitted(flow, due);
         ++counts.its_flows;
         counts.of_all_back += back ? 1 : 0;
+        not_back += back ? 0 : 1;
         if (!feasible.contains(flow)) continue;
         ++counts.feasible;
         if (!back && !swarm::has_budget_left(trial, entry.spec, ledger, states, due)) continue;
@@ -132,6 +134,7 @@ void play(const swarm::Trial& trial, std::size_t victim, TrueTime died, const st
         counts.stayed += states.admissions(flow, afterwards) == Spans{afterwards} ? 1 : 0;
         if (!back) fmt::print("seed {}: {} is {}\n", trial.scenario.seed, entry.name, states.cause(flow, due));
     }
+    fmt::print("on seed {}, {} of all its flows are not back\n", trial.scenario.seed, not_back);
 }
 
 /// Returns whether replication cost nothing.
