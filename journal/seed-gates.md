@@ -93,7 +93,7 @@ With planted loss, on 29 to 70 seeds a level, and with the floor and the mean:
 | priority 3 on drawn plants | 8 of 110 | 6 of 50 | 53, 5, 37 | 12 / 1.0% | 20% |
 | `long-absent-root` | 20 of 42 | 14 of 20 | 30, 0, 22 | 5.7 / 2.1% | 85% |
 | the chain's four crashes | 7 of 41 | 0 of 1 | 4, 2, 9 | 18 / 0.8% | 46% |
-| `herd`, seeds with a late flow | 14 of 48 | 95% of flows on five good seeds | 24, 0, 14 | over 46 / 0.5% | 85% |
+| `herd`, seeds with three or more flows not back | 36 of 144 | 95% of feasible flows on five good seeds | 24, 0, 12 | over 46 / 0.4% | 70% |
 
 Three old floors were broken by one seed in about 100: 0.8 on the jammed band, 0.3 on the narrow band, and a cost of 0.5 for priority 3. Each is now the threshold of a gate of its own, above a lower floor.
 `priority0-overload` keeps its floor of 0.4, though one seed of 61 came within 0.005 of it, and its mean of 0.5, now over 21 seeds. `herd` keeps its floor of 75% on 24 seeds.
@@ -144,3 +144,12 @@ All stories and tests of joining were then played on 779c9f2a with new values of
 | 310001 to 350001 | 4 | `ANewPlanInAnAlarm…`, which is costly and had been played on few seeds |
 
 The gates also judged two later changes. The lease on a valve's way down seemed to fix the failed antenna, and left it on 10 seeds of 40. And `wifi-after-start` fell to 0.989 on one seed. Its limit stayed, since 779c9f2a had at least 0.997 on 153 seeds.
+A fourth set of five draws was stopped for want of cores, so **no five draws in a row have passed: 12 of 15 did.**
+
+The first whole run of the later code failed three of these tests:
+
+| test | verdict |
+|---|---|
+| `root-blinks` | A real regression: 41 of 339 seeds were wrong, against 4 of 192. The limit stays. A later build was right on 24 of 24, which does not prove a fix |
+| `test_regression.py` | Its overload was no longer one. The run keeps its other assertions, and a heavier one was added. Another model found that as strict |
+| `herd` | **The gate was wrong, and was replaced after a change had failed it.** It counted late flows among those that three reference runs call feasible, and had been calibrated with one draw of those. On 16 new draws of 779c9f2a they counted 4 to 15 flows, and at least six had the far sensor that now failed it. The new limits come from that commit alone, and count all 17 flows. The later code leaves 2.4 out on average, against 2.8. Nobody else has checked this |
