@@ -9,9 +9,9 @@ export JOBS ?= $(shell nproc)
 # The parts that keep the promises, and those that read users' files.
 SANITIZED := core mesh join manage data_plane scheduler ends wire gateway controller store plant stories garbled
 SUITES := $(notdir $(wildcard $(SANITIZED:%=tests/%)))
-IDLE := chrt --idle 0
+CTEST := ctest --output-on-failure --no-tests=error --no-label-summary
 # Tests that run against the wall clock mostly wait, so ctest is given more places than there are cores.
-CTEST := ctest -j $(shell expr $(JOBS) \* 3 / 2) --output-on-failure --no-tests=error --no-label-summary
+PLACES := $(shell expr $(JOBS) \* 3 / 2)
 
 .PHONY: build demo test lint sanitize live ctest figures package clean configure test-packages test-programs
 .PHONY: sanitize-programs durations
@@ -26,29 +26,30 @@ demo: build
 test: test-packages configure
 	@tools/stages 'test-programs ctest' 'sanitize-programs sanitize' lint
 
+# Lint has no long step, so it takes the cores that the builds and tests leave.
 lint: test-packages configure
-	$(IDLE) tools/lint
+	chrt --idle 0 tools/lint
 
 # A test with a gate on many seeds plays only its own here. The ordinary build judges the rate.
 sanitize: sanitize-programs
-	PUNCTUAL_ONE_SEED=1 $(CTEST) --test-dir build-sanitize -L "^($$(echo $(SUITES) | tr ' ' '|'))$$" -LE python
+	PUNCTUAL_ONE_SEED=1 $(CTEST) -j $(JOBS) --test-dir build-sanitize -L "^($$(echo $(SUITES) | tr ' ' '|'))$$" -LE python
 
 sanitize-programs: test-packages
 	cmake -G Ninja -B build-sanitize -DPUNCTUAL_SANITIZE=ON
-	$(IDLE) cmake --build build-sanitize -j $(JOBS) --target $(SUITES:%=test_%) -- -k 0
+	nice -n 19 cmake --build build-sanitize -j $(JOBS) --target $(SUITES:%=test_%) -- -k 0
 
 live: test-programs
-	$(CTEST) --test-dir build -L '^live$$'
+	$(CTEST) -j $(PLACES) --test-dir build -L '^live$$'
 
 ctest: test-programs
-	$(CTEST) --test-dir build
+	$(CTEST) -j $(PLACES) --test-dir build
 
 test-programs: test-packages configure
 	cmake --build build -j $(JOBS) -- -k 0
 
 # After `make test`, keeps the times of its slow tests, by which a new build folder starts the longest first.
 durations:
-	awk 'NF == 3 && $$3 >= 30 { print $$1, 1, int($$3) }' build/Testing/Temporary/CTestCostData.txt | sort > tests/durations.txt
+	awk 'NF == 3 && $$3 >= 15 { print $$1, 1, int($$3) }' build/Testing/Temporary/CTestCostData.txt | sort > tests/durations.txt
 
 figures: build
 	tools/install-packages packages-test.txt

@@ -1,7 +1,7 @@
 # All tests run side by side. Those marked REAL_TIME run against the wall clock, and mostly wait. The others run at the
-# idle priority, so they use what is left of the cores and never hold those up.
+# lowest nice level, so they use what is left of the cores. Only the linters yield to them.
 include(GoogleTest)
-set(punctual_idle chrt --idle 0)
+set(punctual_nice nice -n 19)
 
 # ctest starts the tests that took longest first. Before its first run, it goes by the times that `make durations` kept.
 set(cost_data ${PROJECT_BINARY_DIR}/Testing/Temporary/CTestCostData.txt)
@@ -26,7 +26,7 @@ function(punctual_tests name)
     target_compile_options(test_${name} PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-shadow -Wshadow=local>)
     if(NOT arg_REAL_TIME)
         # gtest_discover_tests puts this before each command.
-        set_target_properties(test_${name} PROPERTIES CROSSCOMPILING_EMULATOR "${punctual_idle}")
+        set_target_properties(test_${name} PROPERTIES CROSSCOMPILING_EMULATOR "${punctual_nice}")
     endif()
     gtest_discover_tests(test_${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120 PROPERTIES LABELS ${name})
 endfunction()
@@ -69,7 +69,7 @@ function(punctual_python_tests name)
         set(arg_TIMEOUT 0)
     endif()
     if(NOT arg_REAL_TIME)
-        list(JOIN punctual_idle " " launcher)
+        list(JOIN punctual_nice " " launcher)
     endif()
     # Debian's own Python is the one that sees the packages of packages-test.txt.
     find_program(PUNCTUAL_PYTHON python3 HINTS /usr/bin REQUIRED)

@@ -47,11 +47,49 @@ The price is that it does not notice a missing include of one of those headers. 
 
 ## Live tests
 
-A live test mostly waits, so ctest gets half as many places again as there are cores, and everything that only computes runs at the idle priority.
+A live test mostly waits, so ctest gets half as many places again as there are cores, and everything that only computes runs at a low priority.
 In one trial, 618 tests against the wall clock ran 30 at a time, while the machine's load was 95. Six failed, all for a change to the handshake that had just been made.
 
 ctest gives a free place to any test that fits, so a test that reserves several waits until the small ones are done, unless it is among the first.
 `tests/durations.txt` therefore tells a new build folder which tests are long.
+
+Twenty of these tests, with the two that run the pilot, also passed on two cores beside four busy loops at the idle priority. The whole suite was not run on two cores.
+
+## The first whole run
+
+It took 21.5 minutes, while other builds used part of the machine, and 477 core-minutes. Those alone fill 32 cores for 14.9 minutes, so the goal of 15 has no room to spare.
+
+| stage | began at | minutes | core-minutes |
+|---|---|---|---|
+| the build, with the tests' programs | 0 | 2.3 | 32 |
+| the sanitized build | 0 | 9.2 | 47 |
+| lint | 0 | 14.5 | 91 |
+| ctest | 2.3 | 18.9 | 198 |
+| the sanitized tests | 9.2 | 12.3 | 110 |
+
+The estimate had been 370 core-minutes. It had guessed 30 for the sanitized tests. Two choices were wrong, and were changed after this run:
+
+- **All lanes had the same priority,** so lint slowed the sanitized build and the long tests, which then ran on alone. Now those run at nice 19, and lint at the idle priority below them.
+- **The controller's tests have hot loops of their own.** At `-Og` one took over 4.5 core-minutes under the sanitizers, against 18 s without. That program is at `-O1` again.
+
+The next lever is lint's short pass over the product's sources, an estimated 20 core-minutes, which checks little but that each compiles alone.
+
+## The quick comparison
+
+`tools/compare_builds.py` plays 15 cases on two draws, which takes 21 core-minutes for each side. At 779c9f2a its cuts, with alarms of 30 s, give about the promised shares that whole Marrowind gives on one other seed:
+
+| case | a third of the plant | Marrowind |
+|---|---|---|
+| 8 radios | 0.996 | 0.995 |
+| an alarm in one unit | 0.992 | 0.969 |
+| interference | 0.981 | 0.987 |
+| 2 radios | 0.934 | 0.950 |
+| a gateway's crash (half of the plant) | 0.880 | 0.959 |
+| a tenth of all frames lost | 0.608 | 0.632 |
+| 1 radio | 0.260 | 0.244 |
+
+Two of the 21 pairs of cases are in the other order. Loops hold more easily in a short alarm: 0.77 against 0.35 with lost frames.
+That it ranks two builds as the whole sites do has not been shown: a trial with two worse radios was stopped unfinished.
 
 ## Not taken
 

@@ -27,7 +27,7 @@ def setUpModule() -> None:
     quick = Path(__file__).with_name("quick_build.cmake")
     subprocess.run(["cmake", "-G", "Ninja", "-B", "build", f"-DCMAKE_PROJECT_Punctual_INCLUDE={quick}"], cwd=FOLDER,
                    stdout=subprocess.DEVNULL, check=True)
-    subprocess.run(["chrt", "--idle", "0", "ninja", "--quiet", "-j", os.environ["PUNCTUAL_JOBS"], "-C", "build",
+    subprocess.run(["nice", "-n", "19", "ninja", "--quiet", "-j", os.environ["PUNCTUAL_JOBS"], "-C", "build",
                     "bin/punctual"], cwd=FOLDER, check=True)
 
 

@@ -6,7 +6,7 @@ function(plant_bug name source right wrong kind)
     punctual_changed_source(${name}.cpp ${source} "${right}" "${wrong}")
     add_executable(planted_${name} ${name}.cpp)
     target_link_libraries(planted_${name} PRIVATE planted_hunt)
-    add_test(NAME swarm.catches_${name} COMMAND ${punctual_idle} $<TARGET_FILE:planted_${name}> ${kind})
+    add_test(NAME swarm.catches_${name} COMMAND ${punctual_nice} $<TARGET_FILE:planted_${name}> ${kind})
     set_tests_properties(swarm.catches_${name} PROPERTIES LABELS swarm)
 endfunction()
 
