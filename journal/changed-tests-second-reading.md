@@ -49,7 +49,8 @@ Another model, which wrote none of them, read the gates in `tests/{stories,join,
 - The floors in `cold_start`, `planned_mesh`, `changing_links` and `changing_plans` were lowered after the product had changed, and each keeps its old limit as a gate's threshold. Their commits cite runs of 779c9f2a, which were not recounted.
 - `herd`'s limits come from 779c9f2a alone. Its logs were recounted: 36 of 144 seeds wrong, 14 flows at worst, and a mean of 0.68 on the right seeds. Later code had 12 of 48, 14 and 0.61. The floor of 75% and the rule on replication stay.
 
-**Looser.** The first four border on safety.
+**Looser.** The first four border on safety. `Parcels` and `answers_a_mark` have since been restored as the table says.
+The failed antenna's floor of 8 s was tried and left out: 779c9f2a breaks it on 13 seeds of 300, and the present code on one of 30, with 8.03 s. On 8 of those 30 the late miss still shows.
 
 | Test | What passes now | What would restore it |
 |---|---|---|

@@ -152,4 +152,4 @@ The first whole run of the later code failed three of these tests:
 |---|---|
 | `root-blinks` | A real regression: 41 of 339 seeds were wrong, against 4 of 192. The limit stays. A later build was right on 24 of 24, which does not prove a fix |
 | `test_regression.py` | Its overload was no longer one. The run keeps its other assertions, and a heavier one was added. Another model found that as strict |
-| `herd` | **The gate was wrong, and was replaced after a change had failed it.** It counted late flows among those that three reference runs call feasible, and had been calibrated with one draw of those. On 16 new draws of 779c9f2a they counted 4 to 15 flows, and at least six had the far sensor that now failed it. The new limits come from that commit alone, and count all 17 flows. The later code leaves 2.4 out on average, against 2.8. Nobody else has checked this |
+| `herd` | **The gate was wrong, and was replaced after a change had failed it.** It counted late flows among those that three reference runs call feasible, and had been calibrated with one draw of those. On 16 new draws of 779c9f2a they counted 4 to 15 flows, and at least six had the far sensor that now failed it. The new limits come from that commit alone, and count all 17 flows. The later code leaves 2.4 out on average, against 2.8. A [second reading](changed-tests-second-reading.md) found it looser than the released test |

@@ -36,7 +36,7 @@ TEST(Parcels, ACrowdsReportsEachArriveOnce) {
     rig.run_for(3s);
     std::set<std::pair<Address, Bytes<most_parcel_bytes>>> distinct;
     for (const Rig::Arrival& arrival : rig.arrivals) distinct.emplace(arrival.parcel.device, arrival.parcel.sealed);
-    EXPECT_LE(rig.arrivals.size(), 303);
+    EXPECT_LE(rig.arrivals.size(), distinct.size() + 3);
     expect_on_most_seeds(static_cast<double>(distinct.size()), wrong_on_1_in_100,
                          {.right = 300, .at_worst = testing::AnyOf(298, 299)});
 }

@@ -66,6 +66,7 @@ def answers_a_mark(record: Record, name: str, row: Row, rows: list[Row]) -> bool
             and any(STATES[mark.code] in ("degraded", "refused") and 0 < row.earliest - mark.earliest <= ANSWER_GAP
                     for mark in rows)
             and any(life.end > row.earliest and life.status_at(name, row.earliest + ANSWER_GAP)[0] == "admitted"
+                    and not overlaps(record.outages(life.seat, "pause"), row.earliest, row.earliest)
                     for life in record.lives))
 
 
