@@ -84,6 +84,23 @@ TEST(RegisterBank, ShowsTheLaterOfTwoWritesThatCameTogetherWhicheverIsConfirmedL
     EXPECT_EQ(shown, two);
 }
 
+TEST(RegisterBank, NeverWithholdsAValvesValueThatItCallsGood) {
+    OneValve port;
+    RegisterBank bank(port, {.allow_writes = true});
+    port.open(valve);
+    port.enter(FlowState::admitted);
+    // Receipts lag by more than three periods + D, and by less than the watchdog.
+    for (int sent = 0; sent < 4; ++sent, port.time += 250ms) {
+        ASSERT_EQ(bank.write(place_of(valve), std::array<std::uint16_t, 2>{0x3f80, 0}, {port.now(), port.now(), 1}),
+                  Refusal::none);
+    }
+    port.confirm(0);
+
+    std::array<std::uint16_t, 3> shown{};
+    ASSERT_EQ(bank.read(place_of(valve), shown), Refusal::none);
+    EXPECT_THAT(shown, testing::ElementsAre(0x3f80, 0, number(Quality::good)));
+}
+
 TEST(ProcessImage, AValveThatIsWrittenAtItsPeriodIsNeverStaleThoughItsReceiptsComeInThrees) {
     OneValve port;
     ProcessImage image(port);

@@ -27,7 +27,9 @@ double RegisterBank::raw_number(const Point& point, const Sample& sample, Instan
         return sample.age ? std::ceil(to_ms(*sample.age) / encoding.scale) : traits_of(encoding.type).most;
     if (point.shows == Shows::value) {
         if (point.substitute && !is_usable(sample.quality)) return *point.substitute;
-        if (point.keeps == Keeps::recent && !(point.flow && image_.is_recent(*point.flow, now))) return no_value;
+        // A valve's value is usable until its watchdog is due, which may be later.
+        const bool is_recent = is_usable(sample.quality) || (point.flow && image_.is_recent(*point.flow, now));
+        if (point.keeps == Keeps::recent && !is_recent) return no_value;
         const std::vector<double>& numbers =
             point.keeps == Keeps::last_sound && point.flow ? image_.last_sound(*point.flow) : sample.numbers;
         return encoding.raw(numbers.empty() ? no_value : numbers.at(point.variable));
