@@ -29,3 +29,16 @@ The main groups did not move. **`lossy` and `upset` each lost about 0.03 of shar
 
 On the new seeds 700,001 to 701,000, none of the four promises and no rule on history or fencing broke. Thirty seeds left a flow out a minute after the faults, with 24 failures of `not_readmitted` and 7 of `stuck`.
 779c9f2a had 48 of 1,193 on other seeds.
+
+## The check from outside
+
+`check_promises.py` played seeds 41101 to 41104 on the pilot, side by side. No acknowledged row was lost, no hand-over was wrong, and no valve obeyed an earlier controller. **Every seed broke some rule.**
+
+| rule | seeds | what happened |
+|---|---|---|
+| `stalled` | 4 | No reading came for 0.5 to 1 s while a gateway was away. 779c9f2a broke this rule on seven seeds of ten. These were not traced |
+| `slow_takeover` | 3 | New with the majority's grant, and each time a gateway was away or just back. A standby took 3.3 s for the valves of a dead gateway, and twice 1.04 s. A `take_over` for such valves lapsed, and the holder kept them |
+| `taken_back` | 2 | Once that lapsed `take_over`. Once a holder whose gateway was stopped for 1.5 s lost a valve to its standby as the gateway returned |
+| `modbus_wrong` | 1 | A valve's registers were NaN and `good`, since the longer watchdog had outgrown three periods + D. Fixed, and the check was not run again |
+
+The trial of handovers had missed these, because it times takeovers only while all gateways run. The rules were left as they are, and the takeovers are a known issue.
