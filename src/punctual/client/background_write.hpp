@@ -15,21 +15,32 @@ public:
     /// As long as a client that exits waits for its disk.
     static constexpr Duration exit_patience = 500ms;
 
-    bool is_done(Duration patience = 0s) {
-        return !done_.valid() || done_.wait_for(patience) == std::future_status::ready;
+    BackgroundWrite() = default;
+    BackgroundWrite(const BackgroundWrite&) = delete;
+    BackgroundWrite& operator=(const BackgroundWrite&) = delete;
+    ~BackgroundWrite() {
+        if (thread_.joinable()) thread_.detach();
     }
-    /// It follows any write that is under way.
+
+    /// Once this gives true, the write's thread has ended too, and so can't run on into the program's exit handlers.
+    bool is_done(Duration patience = 0s) {
+        if (done_.valid() && done_.wait_for(patience) != std::future_status::ready) return false;
+        if (thread_.joinable()) thread_.join();
+        return true;
+    }
+    /// The write follows any that is under way.
     void start(std::function<void()> write) {
-        std::packaged_task<void()> task([before = std::move(done_), write = std::move(write)]() mutable {
-            if (before.valid()) std::exchange(before, {}).wait();
+        std::packaged_task<void()> task([before = std::move(thread_), write = std::move(write)]() mutable {
+            if (before.joinable()) before.join();
             write();
         });
         done_ = task.get_future();
-        std::thread(std::move(task)).detach();
+        thread_ = std::thread(std::move(task));
     }
 
 private:
     std::future<void> done_;
+    std::thread thread_;
 };
 
 }  // namespace punctual::client
