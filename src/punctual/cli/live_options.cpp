@@ -13,12 +13,8 @@
 namespace punctual::cli {
 namespace {
 
-std::optional<live::Path> from_environment(const char* variable) {
-    const char* value = std::getenv(variable);  // NOLINT(concurrency-mt-unsafe): nothing here changes the environment.
-    return value != nullptr && *value != '\0' ? std::optional<live::Path>(value) : std::nullopt;
-}
-
 live::StateFolder existing_state(const live::Path& folder) {
+    refuse_complex(folder);
     if (exists(folder / live::numbering_file)) return {folder};
     throw BadInput(fmt::format("{} is not the state folder of a plant that has run", folder.string()));
 }
@@ -56,6 +52,11 @@ client::Access operators_access(const live::StateFolder& state) {
 
 }  // namespace
 
+std::optional<live::Path> LivePlantOptions::from_environment(const char* variable) {
+    const char* value = std::getenv(variable);  // NOLINT(concurrency-mt-unsafe): nothing here changes the environment.
+    return value != nullptr && *value != '\0' ? std::optional<live::Path>(value) : std::nullopt;
+}
+
 void LivePlantOptions::declare(Arguments& arguments, const std::string& name, const std::string& help) {
     arguments.add(name, words_, help + ". A plant's folder may come first, to choose among running plants");
     declare_state(arguments);
@@ -81,7 +82,8 @@ void LivePlantOptions::declare_access(Arguments& arguments) {
 
 bool LivePlantOptions::names_plant() const {
     std::error_code unreadable;
-    return !words_.empty() && exists(std::filesystem::path(words_.front()) / "plant.toml", unreadable);
+    return !plant_ && !words_.empty() &&
+           (exists(live::Path(words_.front()) / "plant.toml", unreadable) || is_complex(words_.front()));
 }
 
 std::vector<std::string> LivePlantOptions::words() const {
@@ -102,8 +104,9 @@ live::StateFolder LivePlantOptions::state() const {
 
 live::StateFolder LivePlantOptions::find_state(std::string_view advice) const {
     if (state_) return existing_state(*state_);
-    const auto usual = from_environment("PUNCTUAL_STATE");
+    const auto& usual = usual_state_;
     const auto named = plant();
+    if (named) refuse_complex(*named);
     if (!usual) {
         if (const auto found = live::find_state_folder(named)) return *found;
         throw BadInput(fmt::format("no such plant is running: start one with `punctual run PLANT`, or {}", advice));
@@ -117,12 +120,13 @@ live::StateFolder LivePlantOptions::find_state(std::string_view advice) const {
 }
 
 client::Access LivePlantOptions::access(Use use) const {
+    if (plant()) refuse_complex(plant().value());
     if (access_) return read_and_warn(*access_);
-    const auto usual = from_environment("PUNCTUAL_ACCESS");
+    const auto& usual = usual_access_;
     if (!usual) return operators_access(find_state("say where it is with --state or --access"));
     client::Access access = read_and_warn(*usual);
     if (!state_ && !plant()) return access;
-    if (!state_ && !from_environment("PUNCTUAL_STATE") && !live::has_state_here(plant().value())) {
+    if (!state_ && !usual_state_ && !live::has_state_here(plant().value())) {
         if (use == Use::reading) return access;
         throw BadInput(
             fmt::format("PUNCTUAL_ACCESS is {}, and nothing here shows that it leads to {}: leave the plant's folder "
@@ -137,6 +141,48 @@ client::Access LivePlantOptions::access(Use use) const {
         fmt::format("PUNCTUAL_ACCESS is {}, which leads to other gateways than those of {}: unset it, or name the "
                     "client's folder with --access",
                     usual->string(), named.root.string()));
+}
+
+std::optional<Complex> LivePlantOptions::complex() const {
+    // In the order in which they decide which plant is meant.
+    for (const auto& folder : {plant(), access_, state_, usual_access_, usual_state_}) {
+        if (folder) return is_complex(*folder) ? std::optional(read_complex(*folder)) : std::nullopt;
+    }
+    return std::nullopt;
+}
+
+std::vector<LiveArea> LivePlantOptions::areas() const {
+    std::vector<LiveArea> found;
+    for (const Area& area : complex().value_or(Complex{}).areas) {
+        LivePlantOptions own = *this;
+        own.words_ = words();
+        own.plant_ = plant();
+        for (auto* folder : {&own.plant_, &own.state_, &own.access_, &own.usual_state_, &own.usual_access_}) {
+            if (*folder) *folder = folder_of_area(**folder, area.name);
+        }
+        found.push_back({area.name, std::move(own)});
+    }
+    return found;
+}
+
+client::AreaAccess LiveArea::access(LivePlantOptions::Use use) const try {
+    return {name, plant.access(use)};
+} catch (const BadInput& error) {
+    throw BadInput(fmt::format("area {}: {}", shown(name), error.what()));
+}
+
+std::vector<client::AreaAccess> access_for(const std::vector<LiveArea>& areas, const std::vector<std::string>& names,
+                                           LivePlantOptions::Use use) {
+    std::vector<std::string_view> known;
+    for (const LiveArea& area : areas) known.emplace_back(area.name);
+    std::set<std::optional<std::size_t>> named;
+    for (const std::string& name : names) named.insert(split_name(known, name).area);
+    std::vector<client::AreaAccess> found;
+    for (std::size_t place = 0; place < areas.size(); ++place) {
+        if (named.empty() || named.contains(std::nullopt) || named.contains(place))
+            found.push_back(areas[place].access(use));
+    }
+    return found;
 }
 
 std::optional<net::Endpoint> endpoint_option(const std::string& option, const std::optional<std::string>& text) {

@@ -1,10 +1,12 @@
 #pragma once
 
 #include "punctual/cli/arguments.hpp"
-#include "punctual/client/access.hpp"
+#include "punctual/client/complex_client.hpp"
 #include "punctual/live/provisioning/state_folder.hpp"
 
 namespace punctual::cli {
+
+struct LiveArea;
 
 /// [PLANT] WORDS... [--state DIR] [--access DIR]: how a command finds a live plant. PUNCTUAL_STATE and PUNCTUAL_ACCESS
 /// stand in for the options, but never lead to another plant than the command line names.
@@ -30,7 +32,16 @@ public:
     [[nodiscard]] live::StateFolder state() const;
     [[nodiscard]] client::Access access(Use use) const;
 
+    /// The complex that PLANT, the options or their variables name, if they do. The three calls above refuse one.
+    [[nodiscard]] std::optional<Complex> complex() const;
+    /// Each area of the complex, as if the command line had named that plant alone, with the same words.
+    /// None for a plant.
+    [[nodiscard]] std::vector<LiveArea> areas() const;
+    /// The complex's own state folder, if one is named.
+    [[nodiscard]] std::optional<std::filesystem::path> named_state() const { return state_ ? state_ : usual_state_; }
+
 private:
+    static std::optional<std::filesystem::path> from_environment(const char* variable);
     [[nodiscard]] bool names_plant() const;
     /// `advice` is the end of the error if there is none.
     [[nodiscard]] live::StateFolder find_state(std::string_view advice) const;
@@ -39,7 +50,21 @@ private:
     std::vector<std::string> words_;
     std::optional<std::filesystem::path> state_;
     std::optional<std::filesystem::path> access_;
+    std::optional<std::filesystem::path> usual_state_ = from_environment("PUNCTUAL_STATE");
+    std::optional<std::filesystem::path> usual_access_ = from_environment("PUNCTUAL_ACCESS");
 };
+
+struct LiveArea {
+    std::string name;
+    LivePlantOptions plant;
+
+    /// As `LivePlantOptions::access`, with the area's name in any error.
+    [[nodiscard]] client::AreaAccess access(LivePlantOptions::Use use) const;
+};
+
+/// The access to each area that `names` may be in: all of them, unless every name has the form AREA:NAME.
+std::vector<client::AreaAccess> access_for(const std::vector<LiveArea>& areas, const std::vector<std::string>& names,
+                                           LivePlantOptions::Use use);
 
 /// Throws BadInput, which names `option`.
 std::optional<net::Endpoint> endpoint_option(const std::string& option, const std::optional<std::string>& text);

@@ -6,6 +6,7 @@
 
 #include "punctual/net/credential_file.hpp"
 #include "punctual/net/tls.hpp"
+#include "punctual/plant/complex.hpp"
 #include "punctual/plant/toml_section.hpp"
 #include "punctual/plant/unreadable_file.hpp"
 
@@ -70,6 +71,7 @@ std::string to_toml(const Addresses& addresses) {
 }
 
 Access read_access(const std::filesystem::path& folder) {
+    refuse_complex(folder);
     const auto file = folder / credential_file;
     try {
         Access access{read_addresses(folder / addresses_file), {.file = std::make_shared<net::CredentialFile>(file)}};

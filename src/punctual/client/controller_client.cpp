@@ -20,7 +20,6 @@ namespace {
 
 /// How late a process without real-time priority may wake on a loaded machine.
 constexpr Duration scheduling_delay = 20ms;
-constexpr Duration wait_for_others = 1s;
 
 ControllerRole role_of(const Access& access, const ControllerOptions& options) {
     return net::identity_of(access.credential).may_command() ? options.role : ControllerRole::observer;
@@ -131,17 +130,21 @@ ControllerClient::~ControllerClient() = default;
 
 void ControllerClient::connect(Duration patience) {
     net::Loop& loop = parts_->waker.loop();
-    if (!loop.run_until([this] { return directory().version > 0; }, patience)) {
-        if (!refusal().empty()) throw std::runtime_error("the gateways turn this client away: " + refusal());
-        throw std::runtime_error(fmt::format("no gateway answers: the plant is not running or out of reach\n  {}",
-                                             fmt::join(parts_->wire.failures(), "\n  ")));
-    }
+    if (!loop.run_until([this] { return directory().version > 0; }, patience))
+        throw std::runtime_error(why_unanswered());
+    loop.run_until([this] { return has_newest_lists(); }, wait_for_others);
+}
+
+std::string ControllerClient::why_unanswered() const {
+    if (!refusal().empty()) return "the gateways turn this client away: " + refusal();
+    return fmt::format("no gateway answers: the plant is not running or out of reach\n  {}",
+                       fmt::join(parts_->wire.failures(), "\n  "));
+}
+
+bool ControllerClient::has_newest_lists() const {
     // History is whole only with the other gateways too. A controller has valves to see to, and waits for fewer.
-    const auto has_newest = [this] {
-        const Controller::ListsHeard heard = parts_->controller.lists_heard();
-        return (heard.from_all_links && !parts_->wire.dialling()) || (heard.from_majority && !parts_->observer);
-    };
-    loop.run_until(has_newest, wait_for_others);
+    const Controller::ListsHeard heard = parts_->controller.lists_heard();
+    return (heard.from_all_links && !parts_->wire.dialling()) || (heard.from_majority && !parts_->observer);
 }
 
 bool ControllerClient::unreachable() const { return parts_->wire.all_dials_failed(); }
@@ -151,13 +154,14 @@ std::string ControllerClient::refusal() const {
     return refusal.empty() && !parts_->wire.understands_some() ? parts_->wire.other_versions() : refusal;
 }
 
-void ControllerClient::finish(Duration patience) {
+void ControllerClient::finish(Duration patience) { parts_->waker.loop().see_through(wind_up(patience), patience); }
+
+std::function<bool()> ControllerClient::wind_up(Duration patience) {
     parts_->call([&] { parts_->controller.wind_up(now() + patience / 2); });
-    const auto kept = [weak = std::weak_ptr(parts_)] {
+    return [weak = std::weak_ptr(parts_)] {
         const auto parts = weak.lock();
         return !parts || parts->controller.history_kept();
     };
-    parts_->waker.loop().see_through(kept, patience);
 }
 
 bool ControllerClient::history_kept() const { return parts_->controller.history_kept(); }

@@ -32,6 +32,9 @@ struct ControllerOptions {
 ///     loop.run();
 class ControllerClient final : public ControlPort {
 public:
+    /// How long `connect` waits for `has_newest_lists`.
+    static constexpr Duration wait_for_others = 1s;
+
     ControllerClient(net::Loop& loop, const Access& access, const ControllerOptions& options = {});
     ~ControllerClient() override;
 
@@ -39,6 +42,10 @@ public:
     /// to 1 s for a majority, or for all if this is an observer. Throws std::runtime_error, with each gateway's reason,
     /// if no directory comes within `patience`.
     void connect(Duration patience = 5s);
+    /// The text that `connect` throws.
+    [[nodiscard]] std::string why_unanswered() const;
+    /// Whether the gateways that `connect` waits for have all sent their directories.
+    [[nodiscard]] bool has_newest_lists() const;
     /// Whether the last attempt to reach each gateway has failed. The client goes on trying.
     [[nodiscard]] bool unreachable() const;
     /// Why the gateways refuse this client: it is revoked, they have too many clients, or they speak another version.
@@ -49,6 +56,8 @@ public:
     /// over. Commands in flight get half of that for a receipt. Neither a stop of the loop nor a listener that throws
     /// cuts it short. From a listener or a timer it returns at once, and the loop does the waiting before it stops.
     void finish(Duration patience = 2s);
+    /// Begins `finish`, and returns what says that it is over, for a caller that ends several clients at once.
+    [[nodiscard]] std::function<bool()> wind_up(Duration patience);
     /// Whether every command has ended, and the gateways have stored all of this controller's history.
     [[nodiscard]] bool history_kept() const;
     /// These two throw BadInput for a name that the plant lacks.

@@ -31,13 +31,26 @@ std::optional<std::size_t> find_in(const NameIndex& names, std::string_view name
 
 }  // namespace
 
-const FlowEntry& flow_named(const Directory& directory, std::string_view name) {
+const FlowEntry* find_flow_named(const Directory& directory, std::string_view name) {
     const auto& flows = directory.flows;
-    if (const auto exact = std::ranges::find(flows, name, &FlowEntry::name); exact != flows.end()) return *exact;
+    if (const auto exact = std::ranges::find(flows, name, &FlowEntry::name); exact != flows.end()) return &*exact;
     NameIndex names;
     for (const FlowEntry& entry : flows) names.add(entry.name);
-    if (const auto found = find_in(names, name, directory)) return flows[*found];
-    throw BadInput(fmt::format("the plant has no flow {}{}", shown(name), advice(name, names.names())));
+    const auto found = find_in(names, name, directory);
+    return found ? &flows[*found] : nullptr;
+}
+
+const FlowEntry& flow_named(const Directory& directory, std::string_view name, std::string_view plant) {
+    if (const FlowEntry* flow = find_flow_named(directory, name)) return *flow;
+    std::vector<std::string_view> names;
+    for (const FlowEntry& entry : directory.flows) names.emplace_back(entry.name);
+    throw BadInput(fmt::format("{} has no flow {}{}", plant, shown(name), advice(name, names)));
+}
+
+bool FlowChoice::knows(const Directory& directory, std::string_view name, Removed removed) {
+    FlowChoice choice(directory, {});
+    const std::vector<std::string> unknown = choice.take(directory, {std::string(name)});
+    return unknown.empty() || (removed == Removed::too && choice.take(all_ever(directory), unknown).empty());
 }
 
 FlowChoice::FlowChoice(const Directory& directory, const std::vector<std::string>& names, Removed removed) {

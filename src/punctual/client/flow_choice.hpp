@@ -8,8 +8,10 @@
 
 namespace punctual::client {
 
-/// Throws BadInput if the plant lacks it.
-const FlowEntry& flow_named(const Directory& directory, std::string_view name);
+/// Null if the plant lacks it.
+const FlowEntry* find_flow_named(const Directory& directory, std::string_view name);
+/// Throws BadInput if the plant lacks it. `plant` is what the error calls the plant.
+const FlowEntry& flow_named(const Directory& directory, std::string_view name, std::string_view plant = "the plant");
 
 /// The flows that a user names: by their own names, or else by their loops' or their devices'.
 class FlowChoice {
@@ -19,6 +21,9 @@ public:
 
     /// No name chooses all. Throws BadInput for a name that the plant lacks.
     FlowChoice(const Directory& directory, const std::vector<std::string>& names, Removed removed = Removed::no);
+
+    /// Whether the constructor would take that name.
+    static bool knows(const Directory& directory, std::string_view name, Removed removed = Removed::no);
 
     /// Also right for a flow that has joined the plant since.
     [[nodiscard]] bool has_loops() const { return !loops_.empty(); }

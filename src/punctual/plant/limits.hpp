@@ -5,6 +5,7 @@
 // What a plant's files or a scenario may hold besides. docs/files.md lists the same figures.
 namespace punctual::limits {
 
+inline constexpr std::size_t areas = 64;
 inline constexpr std::size_t events = 10'000;
 inline constexpr std::size_t file_bytes = std::size_t{64} << 20;
 /// These bound what a file takes once it is parsed, which may be a hundred times its size.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "punctual/plant/complex.hpp"
 #include "punctual/plant/instrument_columns.hpp"
 #include "punctual/plant/lookalike_columns.hpp"
 #include "punctual/plant/settings.hpp"
@@ -184,6 +185,7 @@ Plant load_plant(const std::filesystem::path& folder, const std::vector<std::str
     if (!std::filesystem::is_directory(folder, unreadable)) {
         throw BadInput(folder.string() + ": not a folder; a plant is one with plant.toml, devices.csv and flows.csv");
     }
+    refuse_complex(folder);
     Mistakes mistakes;
     Plant plant;
     read_settings(folder, overrides, plant, mistakes);
