@@ -445,7 +445,7 @@ void DataPlane::set_wired_time(const WiredTime& time) {
     Delay& wired = logic_->gateway->wired = Delay::fixed(time.mean + wire_time);
     wired.variance = deviation * deviation;
     // As for a normal delay: the gateway measures no more than its first two moments.
-    wired.tail_mean += logic_->sender.ways_up().theta.per_ms * wired.variance / 2;
+    wired.tail_mean += logic_->sender.bounds_up().theta.per_ms * wired.variance / 2;
 }
 
 void DataPlane::report_ways_down(Instant now) { logic_->report_ways_down(now); }

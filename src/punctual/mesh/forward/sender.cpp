@@ -78,7 +78,8 @@ Sender::Sender(const StationConfig& config, bool is_gateway, SharedRadios& radio
       parcels_(is_gateway ? config.hardware.queue_messages * gateway_scale
                           : std::min<std::size_t>(config.hardware.queue_messages, most_held_parcels)),
       ways_up_(clock, guard),
-      upward_(clock, ways_up_, queue_, random_, config.fitted->upward),
+      bounds_up_(clock, guard, ways_up_, config.fitted->upward),
+      upward_(clock, ways_up_, bounds_up_, queue_, random_, config.fitted->upward),
       downward_(clock, guard, queue_, random_, config.fitted->downward),
       clocks_(config.address, radios, clock, guard, config.hardware.clock_ppm),
       runner_(radios.count(), clock.timing),
@@ -93,7 +94,8 @@ void Sender::set_plan(Instant now, const NodePlan& plan) {
     // The failure that brought this plan says nothing of the new way.
     if (is_whole || before.front().plan.neighbour != plan.links.front().neighbour) {
         watch_.retry_way_up(now);
-        ways_up_.forget_tries();
+        ways_up_.success = 1;
+        bounds_up_.forget_tries();
     }
     const bool is_first_plan_of_a_leaf =
         before.empty() && std::ranges::count(plan.links, Link::Use::down, &Link::use) == 0;
@@ -107,7 +109,6 @@ void Sender::set_plan(Instant now, const NodePlan& plan) {
         // New slots, or a new way beyond them, may well mend a link, and probes of it would only crowd them.
         const bool starts_afresh = old == before.end() || (is_whole && (old->is_broken() || old->news.closed));
         LinkState& state = links_.emplace_back(link, own, clock_.timing, starts_afresh ? nullptr : &*old);
-        if (is_whole) state.news.excess = ways_up_.planned_beyond(state);
         const bool in_reserve = link.use == Link::Use::alternate || link.use == Link::Use::rescue;
         const double cycles = !in_reserve                   ? (is_first_plan_of_a_leaf ? crowd_cycles : 0)
                               : is_whole && !before.empty() ? later_ask_cycles
@@ -120,6 +121,7 @@ void Sender::set_plan(Instant now, const NodePlan& plan) {
     answer_power_dbm_ = plan.ack_power_dbm;
     errands_.set_own_windows(plan.windows);
     ways_up_.set_links(links_);
+    bounds_up_.on_plan(is_whole);
     downward_.set_plan(plan, links_);
     planned_at_ = now;
     list_broken_links(now);

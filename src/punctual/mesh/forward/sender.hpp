@@ -49,6 +49,7 @@ public:
     [[nodiscard]] const Queue& queue() const { return queue_; }
     ParcelQueue& parcels() { return parcels_; }
     [[nodiscard]] const WaysUp& ways_up() const { return ways_up_; }
+    [[nodiscard]] const BoundsUp& bounds_up() const { return bounds_up_; }
     Upward& upward() { return upward_; }
     Downward& downward() { return downward_; }
     [[nodiscard]] const ClockExchange& clocks() const { return clocks_; }
@@ -101,6 +102,7 @@ private:
     std::vector<SentMessages::Sent> missed_;  ///< Named by the acknowledgement that is being read.
     ParcelQueue parcels_;
     WaysUp ways_up_;
+    BoundsUp bounds_up_;
     Upward upward_;
     Downward downward_;
     ClockExchange clocks_;

@@ -18,8 +18,6 @@ constexpr int swamping_cycles = 3;
 constexpr int spare_cycles = 3;
 /// A receipt or proof that is so many cycles behind its turn can wait no longer.
 constexpr int overdue_cycles = 6;
-/// A link that fails more than this is to blame for a bound that does not fit.
-constexpr double weak_success = 0.8;
 
 constexpr double cost_of_no_bound = 100;  ///< Beyond all the others together.
 
@@ -28,9 +26,11 @@ enum class Tier : std::uint8_t { pressed, fitting, unfit, spare, hopeless };
 
 }  // namespace
 
-Upward::Upward(const SlotClock& clock, WaysUp& ways, Queue& queue, Random& random, const Fitted::Upward& fitted)
+Upward::Upward(const SlotClock& clock, WaysUp& ways, BoundsUp& bounds, Queue& queue, Random& random,
+               const Fitted::Upward& fitted)
     : clock_(clock),
       ways_(ways),
+      bounds_(bounds),
       queue_(queue),
       random_(random),
       fitted_(fitted),
@@ -51,7 +51,7 @@ bool Upward::Option::is_hopeless(const Queued& item) const {
 
 Upward::Option Upward::option(Instant now, const Slot& slot) const {
     const LinkState& link = *slot.link;
-    return {slot, WaysUp::queues(now, link), ways_.class_bounds(now, link)};
+    return {slot, WaysUp::queues(now, link), bounds_.class_bounds(now, link)};
 }
 
 std::optional<Slot> Upward::choose_appointment(Instant now, Instant from, bool hurry) {
@@ -241,13 +241,6 @@ bool Upward::is_turn_of_all(const Slot& slot) const {
     return slot.appointed || slot.preempts || ways_.appointed() == nullptr;
 }
 
-void Upward::measure(Instant now, Queued& item, Duration excess) {
-    // Every message that was tried counts. Otherwise a bound that is too high would keep away its own correction.
-    const bool counts = item.has_fitted() || item.tries > 0;
-    // One that did not count at its first turn has since waited for room, which is no delay of the hop.
-    if (!std::exchange(item.measured, true) && counts) ways_.add_sample(now, excess);
-}
-
 void Upward::on_missed(const Slot& slot) {
     if (!is_turn_of_all(slot)) return;
     missed_appointment_ |= slot.appointed;
@@ -347,7 +340,7 @@ void Upward::note_left_behind(Instant now, const Option& here) {
     for (Queued& item : queue_.items()) {
         if (!item.waits(Direction::up)) continue;
         waiting += item.message.is_spare() ? 0 : item.bits;
-        if (item.planned_arrival != never) measure(now, item, here.slot.arrival - item.planned_arrival);
+        bounds_.on_left_behind(now, here.slot, item);
         if (item.has_fitted() && !goes_last(now, item) && here.fits(item) && !here.fits(item, cycle))
             left = left + Backlog{scaled(cycle, item.bits / bits_per_cycle()), class_of(item.rank)};
     }
@@ -367,8 +360,8 @@ void Upward::on_try(Instant now, const Slot& slot, bool delivered) {
     for (Queued& item : queue_.items()) {
         if (item.radio != slot.radio) continue;
         had_messages = true;
+        bounds_.on_try(now, slot, item, delivered);
         if (!delivered) continue;
-        measure(now, item, slot.arrival - item.planned_arrival);
         shedding_.on_carried(item.bits);
         if (slot.link->plan.gateway) merging_.on_taken(now, slot.link->plan.neighbour, item.message);
     }
@@ -410,10 +403,9 @@ void Upward::on_loss(Instant now, const Queued& item, DropReason reason) {
         const auto is_ahead = [&](const Queued& other) {
             return other.message.has_deadline() && class_of(other.rank) < class_of(item.rank);
         };
-        if (!item.unfit && std::ranges::none_of(queue_.items(), is_ahead)) ways_.meter.add_drop(now);
-    } else if (item.has_fitted() && !item.measured && item.planned_arrival != never) {
-        // It would have taken at least this much longer, and a message with more time would still be waiting.
-        ways_.add_sample(now, std::max(now - item.planned_arrival, 0us) + clock_.timing.cycle());
+        if (!item.unfit && std::ranges::none_of(queue_.items(), is_ahead)) bounds_.on_pushed_out(now);
+    } else {
+        bounds_.on_expired(now, item);
     }
 }
 
@@ -435,13 +427,11 @@ WayUpNews Upward::news(Instant now) {
     const WaysUp::Way* way = ways_.present(now);
     if (way == nullptr) return {.closed = true};
     const LinkState& link = *way->link;
-    const float longer = std::max(way->planned.mean - ways_.all().front().planned.mean, 0.0F);
     const Duration cycle = clock_.timing.cycle();
 
     // A link that has just broken is likely to mend before a child could do better.
     const bool closed = WaysUp::is_closed(now, link) || ways_.cut_off_since() < now - cycles_before_search * cycle;
-    return {ways_.excess(now, link) + Delay::fixed(from_ms(longer)), WaysUp::queues(now, link) + own_queue(now),
-            level(now), closed, is_crowded()};
+    return {bounds_.news(now, *way), WaysUp::queues(now, link) + own_queue(now), level(now), closed, is_crowded()};
 }
 
 std::optional<PathReport> Upward::assess(Instant now, const FlowSpec& flow, const Offered& offered) {
@@ -451,25 +441,12 @@ std::optional<PathReport> Upward::assess(Instant now, const FlowSpec& flow, cons
     const LinkState& link = *way->link;
     const FlowRank rank = offered.rank.value_or(rank_of(flow, tenure_of(flow), false));
     const Duration wait = (WaysUp::queues(now, link) + own_queue(now)).for_rank(rank);
-    const Delay excess = ways_.excess(now, link) + Delay::fixed(wait);
-    PathReport report{.bound = ways_.bound(*way, excess, flow.q), .hops = link.plan.hops, .via = link.plan.neighbour};
-    const auto fits = [&](const std::optional<Duration>& bound) { return bound && *bound <= flow.deadline; };
-    if (!fits(report.bound) && ways_.chance_late(*way, excess, flow.deadline) <= 1 - flow.q)
-        report.bound = flow.deadline;
-    if (!fits(report.bound)) {
-        const bool idle_fits = fits(ways_.bound(*way, ways_.planned_excess(link), flow.q));
-        report.strict_verdict = !idle_fits                     ? Verdict::path_too_slow
-                                : ways_.success < weak_success ? Verdict::weak_link
-                                                               : Verdict::busy_relay;
-    }
+    PathReport report = bounds_.assess(now, *way, wait, flow, offered.pace);
     if (rank > level(now)) {
         own_flow_shed_at_ = now;
         report.verdict = Verdict::shed;
     } else if (link.is_broken() && link.failing_since() < now - cycles_before_search * clock_.timing.cycle()) {
         report.verdict = Verdict::weak_link;
-    } else if (!fits(report.bound) &&
-               !fits(ways_.bound(*way, excess, verdict_q(std::min(flow.q, fitted_.hopeful_q), offered.pace)))) {
-        report.verdict = report.strict_verdict;
     }
     return report;
 }

@@ -5,6 +5,7 @@
 #include "punctual/core/evidence.hpp"
 #include "punctual/core/random.hpp"
 #include "punctual/mesh/carrier.hpp"
+#include "punctual/mesh/forward/bounds_up.hpp"
 #include "punctual/mesh/forward/merging.hpp"
 #include "punctual/mesh/forward/parcel_queue.hpp"
 #include "punctual/mesh/forward/shedding.hpp"
@@ -21,7 +22,8 @@ namespace punctual::mesh {
 /// the room that the others leave.
 class Upward {
 public:
-    Upward(const SlotClock& clock, WaysUp& ways, Queue& queue, Random& random, const Fitted::Upward& fitted);
+    Upward(const SlotClock& clock, WaysUp& ways, BoundsUp& bounds, Queue& queue, Random& random,
+           const Fitted::Upward& fitted);
 
     /// The next turn of an appointment that is worth using. With `hurry`, none is left unused.
     [[nodiscard]] std::optional<Slot> choose_appointment(Instant now, Instant from, bool hurry);
@@ -82,10 +84,10 @@ private:
     void review_load(Instant now);
     /// A window that is taken for one message is no turn of those that are waiting for the appointment.
     [[nodiscard]] bool is_turn_of_all(const Slot& slot) const;
-    void measure(Instant now, Queued& item, Duration excess);
 
     const SlotClock& clock_;
     WaysUp& ways_;
+    BoundsUp& bounds_;
     Queue& queue_;
     Random& random_;
     const Fitted::Upward& fitted_;
