@@ -58,6 +58,18 @@ Of the swarm's seeds 1 to 300, none broke a promise, `unfenced` or `shared_windo
 An untraced lead said that a valve got nothing for up to 13 s with some wires cut. `Splits.AValveIsSoonCommandedWhicheverWiresAreCutIfAControllerKeepsAMajority` cuts the links of two controllers to three gateways in all 47 ways that leave one a majority.
 Three cases took 2.3 to 2.5 s: the holder kept one gateway, which had no way to the valve, and the standby waited 2 s for it to learn of one. It no longer waits if a majority has lost the holder, and every case is under 1.5 s. The lead's own cases were not kept, so this may not be their cause.
 
+## While a gateway is away
+
+[The check from outside](cost-of-the-wrong-answers.md) found takeovers of 1.04 to 3.3 s, and a `take_over` that lapsed. Each was for a valve that no gateway had a way to. The rule below, that a controller with no way leaves a valve to a holder
+that may be beyond a split, also held it back when that holder had no way either. But a holder says so in each claim. Now one whose last claim said so is not waited for, and `take_over` may oust it.
+
+If the holder and the gateway go within 0.4 s of each other, no such claim comes. The standby then sees exactly what it sees in a split, so that case is in the fault model.
+A link that closes, where a split would only go silent, could tell a kill from a split. That was not built: a machine that loses power closes nothing.
+
+The check's one case of a holder that lost a valve as its gateway returned did not come again on the same four seeds, or in `ItsValveKeepsItsController`. It was not explained.
+Those runs did show two faults of the checker. A standby now has the valve before a slow host has noted the kill, which read as a wait of 44 s; the wait now counts from just before the kill.
+And a command that waited for the votes of a `take_over` was put down to its controller's earlier tenure.
+
 ## Wrong guesses
 
 - **"A majority is reason enough to take a valve."** A controller with a majority but no way to the valve took it from a holder that was moving it beyond a split, and ousted that one at the heal, with gaps of 1.0 to 1.4 s. Now a controller with no way takes another's valve only while it hears every gateway.

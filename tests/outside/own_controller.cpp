@@ -75,11 +75,11 @@ void run_controller(const Orders& orders, Diary& diary) {
                                    {.role = orders.seat == 0 ? ControllerRole::primary : ControllerRole::standby});
     plant.connect(30s);
     Witness witness(orders, diary, plant);
-    std::vector<FlowId> valves;
+    std::vector<FlowEntry> valves;
     std::list<Pacer> pacers;
     for (const FlowEntry& flow : plant.directory().flows) {
         if (flow.spec.direction == Direction::up || flow.name == orders.written_flow) continue;
-        valves.push_back(flow.spec.id);
+        valves.push_back(flow);
         pacers.emplace_back(loop, orders, flow.spec, orders.alarm_flows.contains(flow.name), [&, flow] {
             plant.at_once([&](Instant now) {
                 const Payload payload = payload_for(2 * diary.micros(now) + orders.seat, flow.spec.payload_bytes);
@@ -97,7 +97,10 @@ void run_controller(const Orders& orders, Diary& diary) {
     at(orders.closed_until, [&] { plant.open(plant.flow(orders.closed_flow)); });
     for (const Instant when : orders.take_over_at) {
         at(when, [&] {
-            for (const FlowId valve : valves) plant.take_over(valve);
+            for (const FlowEntry& valve : valves) {
+                diary.note("take_over", own_now(), valve.name);
+                plant.take_over(valve.spec.id);
+            }
         });
     }
     loop.run();

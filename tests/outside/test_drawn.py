@@ -142,6 +142,15 @@ class DrawnTest(Doctoring):
         self.command_as_the_valve_is_gained(told_first=False)
         self.assert_caught("unfenced")
 
+    def test_such_a_command_may_follow_a_take_over_until_that_lapses(self) -> None:
+        self.command_as_the_valve_is_gained(told_first=False)
+        lines = self.lines(STANDBY)
+        at = next(place for place, line in enumerate(lines) if (line[0], line[2]) == ("charge", VALVE)) - 1
+        for earlier_us, is_caught in (10_000, False), (2_100_000, True):
+            asked = shifted(["take_over", lines[at][1], VALVE], -earlier_us)
+            self.rewrite(STANDBY, [*lines[:at], asked, *lines[at:]])
+            self.assertEqual("unfenced" in judge(self.plant, self.record).broken, is_caught)
+
     def test_a_valve_that_swaps_such_a_first_command_with_either_neighbour(self) -> None:
         first = self.command_as_the_valve_is_gained(told_first=True)
         handed = [line for line in self.lines("devices/PV-1.tsv") if line[0] == "handed"]

@@ -167,6 +167,59 @@ TEST_F(Splits, AStandbyThatWasSplitOffWithOneGatewayDoesNotOustThePrimaryAtTheHe
     EXPECT_EQ(ousted, 0);
 }
 
+/// A valve that only the last of three gateways reaches. That one is off from 30 s to 40 s.
+class WhileAGatewayIsAway : public Splits {
+protected:
+    WhileAGatewayIsAway() {
+        gateway(0, 0);
+        gateway(0, 0.1);
+        happens(30s, 10s, event::PowerOff{{gateway(10, 0)}});
+        valve = flow(10.8, 0, {.direction = Direction::down, .period = 250ms, .deadline = 400ms, .q = 0.9});
+        trial.standby = true;
+    }
+    bool standby_has_it_at(Duration time) {
+        run_until(time);
+        return run().standby().controller().status(valve).in_charge;
+    }
+
+    FlowId valve{};
+};
+
+TEST_F(WhileAGatewayIsAway, AStandbyTakesItsValveFromAFrozenControllerWithinASecond) {
+    trial.mishaps.push_back({Mishap::Kind::controller_paused, 30'600ms, 4s});
+    begin(90s);
+    EXPECT_FALSE(standby_has_it_at(30'600ms));
+    EXPECT_TRUE(standby_has_it_at(30'600ms + longest_takeover));
+    EXPECT_TRUE(standby_has_it_at(60s));
+    end();
+    EXPECT_GT(arrived(valve, 70s, 85s, swarm::Party::standby), 0.9);
+}
+
+TEST_F(WhileAGatewayIsAway, ItsValveCanBeTakenOver) {
+    begin(90s);
+    run_until(31s);
+    give_the_standby(valve);
+    EXPECT_TRUE(standby_has_it_at(31'300ms));
+    EXPECT_TRUE(standby_has_it_at(60s));
+    end();
+    EXPECT_GT(arrived(valve, 70s, 85s, swarm::Party::standby), 0.9);
+}
+
+TEST_F(WhileAGatewayIsAway, ItsValveKeepsItsController) {
+    begin(90s);
+    for (Duration time = 29s; time < 80s; time += 100ms) ASSERT_FALSE(standby_has_it_at(time)) << to_seconds(time);
+    end();
+}
+
+// The standby sees what it would see if the two had been split off together, and were still moving the valve.
+TEST_F(WhileAGatewayIsAway, LimitAControllerThatGoesWithItIsReplacedOnlyOnceThereIsAWayToTheValve) {
+    trial.mishaps.push_back({Mishap::Kind::controller_paused, 30s, 40s});
+    begin(100s);
+    EXPECT_FALSE(standby_has_it_at(39s));
+    EXPECT_TRUE(standby_has_it_at(42s));
+    end();
+}
+
 // Each bit of a case cuts one controller's link to one gateway, for long enough to count as for good.
 TEST_F(Splits, AValveIsSoonCommandedWhicheverWiresAreCutIfAControllerKeepsAMajority) {
     for (std::size_t index = 0; index < majority; ++index) gateway(0, 0.1 * static_cast<double>(index));

@@ -17,6 +17,8 @@ from check.play import DRAIN_S, RECORD_VERSION
 Line = tuple[int, list[str]]
 Span = tuple[int, int]
 
+TAKE_OVER_LAPSES = 2 * audit.SECOND
+
 
 def micros(seconds: float) -> int:
     return round(seconds * audit.SECOND)
@@ -36,12 +38,20 @@ class Diary:
         self.reigns: dict[str, dict[str, int]] = defaultdict(dict)
         for file in files:
             gained: dict[str, int] = {}
+            asked: dict[str, int] = {}
             # A kill may have cut the last line short.
             for line in file.read_text().split("\n")[:-1]:
                 kind, time, flow, *fields = line.split("\t")
                 self.lines[kind, flow].append((int(time), fields))
                 if kind == "charge" and fields == ["gained"]:
                     gained[flow] = int(time)
+                    # Commands that follow a `take_over` wait for its votes.
+                    since = asked.pop(flow, -TAKE_OVER_LAPSES)
+                    if int(time) < since + TAKE_OVER_LAPSES:
+                        self.reigns[flow].update((payload, int(time)) for sent, (payload,) in self.of("command", flow)
+                                                 if sent >= since)
+                elif kind == "take_over":
+                    asked[flow] = int(time)
                 elif kind == "command":
                     self.reigns[flow][fields[0]] = gained.get(flow, 0)
 

@@ -74,7 +74,10 @@ def check_takeovers(record: Record, name: str, verdict: Verdict) -> list[int]:
     for life in record.lives:
         ousted = [span_of(fault) for fault in record.plan.of_type("take_over") if life.seat not in fault.devices]
         unheard = [span for span, near in record.cut_off(life.seat) if not near and span not in shared]
-        for start, end in record.outages(life.seat) + ousted + unheard:
+        # A standby can have the valve before the program that killed its primary has noted the time.
+        gone = [(micros(fault.at_s - fault.took_s), micros(fault.end_s))
+                for fault in record.plan.of_type("power_off", "pause") if life.seat in fault.devices]
+        for start, end in gone + ousted + unheard:
             if not life.start <= start <= life.end or not in_charge(life, name, start):
                 continue
             wait = min((time - start for seat, times in gains.items() for time in times

@@ -65,11 +65,9 @@ bool Charge::on_claim(const wire::Claim& claim, bool has_way) {
     const Term term = term_of(claim.next_serial);
     if (term < term_of(highest_) || (next_ && claim.next_serial <= *next_)) return false;
     on_serial(claim.next_serial);
-    if (!claim.stranded || !has_way) {
-        stranded_.reset();
-    } else if (!stranded_ || stranded_->term != term) {
-        stranded_ = {term, around_.now};
-    }
+    const Instant outdone_since = is_stranded(term) ? std::min(stranded_->outdone_since, around_.now) : around_.now;
+    stranded_.reset();
+    if (claim.stranded) stranded_ = {term, has_way ? outdone_since : never};
     return true;
 }
 
@@ -110,18 +108,18 @@ bool Charge::awaits_way(bool has_way) const {
     const auto is_heard = [this](Address gateway) {
         return around_.gateways.listening_since(around_.now, gateway) <= around_.now - owner_silence;
     };
-    const bool was_anothers = highest_ > 0 && released_at_ != highest_;
-    return !has_way && was_anothers && !std::ranges::all_of(around_.gateways.quorum().voters(), is_heard);
+    const bool may_be_moved = highest_ > 0 && released_at_ != highest_ && !is_stranded(term_of(highest_));
+    return !has_way && may_be_moved && !std::ranges::all_of(around_.gateways.quorum().voters(), is_heard);
 }
 
 bool Charge::may_oust(Lookout& lookout, Term term, bool has_way) const {
     // A working holder goes on until this controller could take its place.
-    if (!has_way) return false;
-    if (is_insisting()) return true;
-    if (!stranded_ || stranded_->term != term) return false;
+    if (is_insisting()) return has_way || is_stranded(term);
+    if (!has_way || !is_stranded(term) || stranded_->outdone_since == never) return false;
     // A holder that most gateways no longer hear has lost its way with its links, and is not just late to learn of it.
     const auto miss_it = current_voters([this](const wire::Owner& owner) { return !rival_holds(owner); });
-    return around_.gateways.quorum().is_majority(miss_it) || lookout.passed(stranded_->since + longest_stranding);
+    return around_.gateways.quorum().is_majority(miss_it) ||
+           lookout.passed(stranded_->outdone_since + longest_stranding);
 }
 
 bool Charge::is_blocked(Lookout& lookout, bool has_way) const {

@@ -61,10 +61,10 @@ public:
     [[nodiscard]] std::int64_t sent_since(Serial serial) const;
 
 private:
-    /// The term of a holder that has no way to the valve, while this controller has one.
+    /// A holder whose last claim said that it has no way to the valve.
     struct Stranded {
         Term term = 0;
-        Instant since;
+        Instant outdone_since = never;  ///< Since when this controller has had one.
     };
 
     [[nodiscard]] wire::Interest interest() const { return around_.owners.interest_in(valve_); }
@@ -74,6 +74,7 @@ private:
     [[nodiscard]] bool is_rival(const wire::Owner& owner) const;
     [[nodiscard]] bool rival_holds(const wire::Owner& owner) const;
     [[nodiscard]] bool rival_asks(const wire::Owner& owner) const;
+    [[nodiscard]] bool is_stranded(Term term) const { return stranded_ && stranded_->term == term; }
     [[nodiscard]] bool is_insisting() const { return around_.now < insisting_until_; }
     /// Since when a majority that votes has been heard without a break. Never if none is.
     [[nodiscard]] Instant listening_since() const;
