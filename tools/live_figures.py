@@ -22,35 +22,48 @@ from typing import Any
 TOOLS = Path(__file__).parent
 # The mesh has formed by then.
 SETTLED_S = 25
+USES = ("computing", "kernel", "disk", "awaiting_a_core")
+
+
+def thread_seconds(thread: Path) -> dict[str, float]:
+    """`disk` stays 0 unless the kernel's setting task_delayacct is on."""
+    stat = (thread / "stat").read_text().rpartition(")")[2].split()
+    ticks = {"computing": stat[11], "kernel": stat[12], "disk": stat[39]}
+    queued_ns = (thread / "schedstat").read_text().split()[1]
+    return {**{use: int(count) / os.sysconf("SC_CLK_TCK") for use, count in ticks.items()},
+            "awaiting_a_core": int(queued_ns) / 1e9}
 
 
 @dataclass
 class Usage:
-    """The processor seconds that each child of a process has used so far."""
+    """The seconds that each child of a process has spent so far, by what its threads were doing."""
     at: float
-    seconds: dict[tuple[int, str], float]
+    seconds: dict[tuple[int, str], dict[str, float]]
 
     @staticmethod
     def of_children(parent: int) -> "Usage":
         seconds = {}
         for process in Path("/proc").glob("[0-9]*"):
             with suppress(OSError):  # It has ended meanwhile.
-                stat = (process / "stat").read_text().rpartition(")")[2].split()
-                if int(stat[1]) == parent:
+                if int((process / "stat").read_text().rpartition(")")[2].split()[1]) == parent:
                     words = (process / "cmdline").read_text().split("\0")
                     kind = "devices" if words[0].endswith("-device") or len(words) < 2 else words[1]
-                    seconds[int(process.name), kind] = (int(stat[11]) + int(stat[12])) / os.sysconf("SC_CLK_TCK")
+                    threads = [thread_seconds(thread) for thread in process.glob("task/*")]
+                    seconds[int(process.name), kind] = {use: sum(each[use] for each in threads) for use in USES}
         return Usage(time.monotonic(), seconds)
 
     def cores_since(self, earlier: "Usage") -> dict[str, dict[str, float]]:
-        """For each kind of process: the cores that all of them used, and the busiest one."""
-        total: dict[str, float] = defaultdict(float)
-        most: dict[str, float] = {}
+        """For each kind of process: the cores that all of them spent on each use, and that the busiest one ran on."""
+        kinds: dict[str, dict[str, float]] = defaultdict(lambda: defaultdict(float))
         for process in self.seconds.keys() & earlier.seconds.keys():
-            cores = (self.seconds[process] - earlier.seconds[process]) / (self.at - earlier.at)
-            total[process[1]] += cores
-            most[process[1]] = max(cores, most.get(process[1], 0))
-        return {kind: {"all": round(total[kind], 2), "busiest": round(most[kind], 4)} for kind in sorted(total)}
+            cores = {use: (self.seconds[process][use] - earlier.seconds[process][use]) / (self.at - earlier.at)
+                     for use in USES}
+            kind = kinds[process[1]]
+            kind["processes"] += 1
+            kind["busiest"] = max(kind["busiest"], cores["computing"] + cores["kernel"])
+            for use in USES:
+                kind[use] += cores[use]
+        return {name: {use: round(value, 3) for use, value in kinds[name].items()} for name in sorted(kinds)}
 
 
 def finished(process: subprocess.Popen[str]) -> dict[str, Any]:
@@ -90,12 +103,14 @@ def measure(scenario: Path, args: argparse.Namespace, folder: Path) -> dict[str,
     with (folder / f"{name}.log").open("w") as log:
         live = start(args.punctual, "run", plant, scenario, "--record", record, *args.option, log=log)
         cores = watch_processors(live, settings)
-        other = finished(live)["other"]
+        report = finished(live)
+    other = report["other"]
     audit = start(sys.executable, TOOLS / "audit.py", plant, scenario, record)
     seeds = [settings.get("seed", 1), *args.other_seeds] if args.simulate else []
     simulated = [start(args.punctual, "sim", plant, scenario, f"--seed={seed}") for seed in seeds]
     verdict = finished(audit)
     return {"run": name, "broken": verdict["broken"], "live_share": verdict["promised_share"],
+            "delay_ms": report["delay_ms"],
             "simulated_shares": [finished(process)["promised_share"] for process in simulated],
             **{key: round(value, 3) for group in ("live", "cluster") for key, value in other[group].items()},
             "cores": cores}
