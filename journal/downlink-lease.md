@@ -41,7 +41,7 @@ Simulated, on seeds 1 to 8, against 779c9f2a. Forty valves at 10 s and <500 ms, 
 
 The pilot, with its nine valves slowed likewise, did not show the bug. Its share after a cut went from 0.968 to 0.956, and after a gateway's death from 0.998 to 0.996. Three commands were lost singly, 10 to 115 s after those faults, where none had been.
 
-The story of a failed antenna, whose valves are near the edge of the other gateways' range, still loses a command some 6 s later on 8 seeds of 40. That has [another cause](bugs/failed-antenna-keeps-its-valves.md).
+The story of a failed antenna, whose valves are near the edge of the other gateways' range, still lost a command some 6 s later on 8 seeds of 40. That had [another cause](bugs/failed-antenna-keeps-its-valves.md).
 
 Valves at 250 ms get one opening, as they are taken. With the smaller escrow below and the fix for [a woken gateway](bugs/woken-gateway-marks-sound-sensors.md), `skid` on draws 0 to 7 moved by +0.004 ± 0.003 in share, +0.007 ± 0.005 in priority 0 and +0.01 ± 0.02 in loops.
 With the escrow alone beside it, 2 of swarm seeds 1 to 150 failed, both as `not_readmitted`, where the release has 4. No large plant of slow valves was measured.

@@ -1,4 +1,4 @@
-# Slow valves stayed admitted while their commands went to a gateway whose antenna had failed (narrowed)
+# Slow valves stayed admitted while their commands went to a gateway whose antenna had failed (fixed)
 
 **Found by** a tester, a model, on a live plant at 1f756eb5.
 
@@ -8,8 +8,9 @@
 
 **Fix.** [A valve's lease rests on proof that commands reach it](../downlink-lease.md).
 
-**Left open.** The story lost promised commands more than 2 s after the fault on every seed, and now does on 8 of 40, all between 5.7 and 7.4 s. One seed was traced. The valve had been marked, and had returned through another gateway.
+**A second cause.** The story lost promised commands more than 2 s after the fault on every seed, and then still did on 8 of 40, all between 5.7 and 7.4 s. One seed was traced. The valve had been marked, and had returned through another gateway.
 At 5.7 s that gateway withdrew its way down, and in the same instant the failed one offered a fresh one, which it withdrew 0.6 s later. That is too short for a lease to end, and no other way was on offer.
-So the rest lies in the changes of plan around the moment at which a deaf gateway stops being ready. No fix was tried. It was taken for closed at first, on the story's one seed and eight of another layout.
+So the rest lies in the changes of plan around the moment at which a deaf gateway stops being ready. It was taken for closed at first, on the story's one seed and eight of another layout.
+A whole plan had tried the failed gateway's other links, of which no loss had been reported. [A gateway that hears nothing now offers no way down](../mesh-trusting-gateways.md).
 
-**Tests.** `SlowValve.*`, and `Rejoining.KnownIssueAFailedAntennaCostsSlowValvesAPromisedCommandSecondsLater`, which allows no promised miss between 2 and 5 s.
+**Tests.** `SlowValve.*`, and `Rejoining.AFailedAntennaCostsSlowValvesNoPromisedCommandAfterTheirMarks`.

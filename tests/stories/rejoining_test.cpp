@@ -150,9 +150,8 @@ TEST_P(RejoiningFlow, ACellLeavesAGatewayWhoseAntennaHasFailed) {
     for (const FlowId flow : flows) expect_back(flow, 30s);
 }
 
-// The valves' leases end, and other gateways take them on. But some 6 s after the fault, the failed gateway may get
-// their ways down back for under a second, which is too short for a mark.
-TEST_F(Rejoining, KnownIssueAFailedAntennaCostsSlowValvesAPromisedCommandSecondsLater) {
+// The valves' leases end, and other gateways take them on. No later plan may hand them back to the failed one.
+TEST_F(Rejoining, AFailedAntennaCostsSlowValvesNoPromisedCommandAfterTheirMarks) {
     const std::size_t deaf = gateway(0, 0);
     gateway(1.4, 0);
     gateway(1.4, 0.1);
@@ -174,13 +173,9 @@ TEST_F(Rejoining, KnownIssueAFailedAntennaCostsSlowValvesAPromisedCommandSeconds
             const Duration sent = message.sent.time_since_epoch();
             if (message.arrived() || !held(each, sent, sent)) continue;
             last_promised_miss = std::max(last_promised_miss, sent - fault);
-            EXPECT_FALSE(sent > fault + 2s && sent < fault + 5s) << "its lease should have ended";
         }
     }
-    expect_on_most_seeds(to_seconds(last_promised_miss), wrong_on_3_in_100,
-                         {.right = testing::Le(8), .at_worst = testing::Le(12), .mean = testing::Le(7.7)});
-    expect_on_some_seeds(to_seconds(last_promised_miss), {.seeds = 1, .most_wrong = 1},
-                         {.right = testing::Le(2), .at_worst = testing::Le(12)});
+    EXPECT_LE(last_promised_miss, 2s);
 }
 
 /// The bits say which of the six wires among four gateways are cut, and the time says when.

@@ -61,7 +61,7 @@ public:
     void carry(Instant /*now*/, const Grant& grant) override { grants_.push_back(grant); }
     [[nodiscard]] bool idle() const override { return data().queued() == 0; }
     void report_ways_down(Instant now) override {
-        data().report_ways_down(now);
+        data().report_ways_down(now, coordinator_.may_be_deaf(now));
         disown_ways_down(now);
     }
 
@@ -91,8 +91,14 @@ public:
 
     void on_frame(Instant now, std::size_t radio, const Reception& reception) override {
         if (kind_of(reception.frame) == FrameKind::data) coordinator_.on_traffic(now, reception.frame.body.size());
-        coordinator_.on_heard(now, reception.frame.source);
+        if (!std::ranges::binary_search(coordinator_.lists().gateways, reception.frame.source))
+            coordinator_.on_device_heard(now);
         PlannedNode::on_frame(now, radio, reception);
+    }
+
+    void on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result) override {
+        if (result.outcome == TransmitResult::Outcome::acknowledged) coordinator_.on_device_heard(now);
+        PlannedNode::on_transmit_done(now, radio, result);
     }
     void on_wakeup(Instant now) override {
         for (const Grant& grant : std::exchange(grants_, {})) coordinator_.send_grant(now, grant);

@@ -265,14 +265,14 @@ public:
         return never;
     }
 
-    void report_ways_down(Instant now) {
+    void report_ways_down(Instant now, bool withdraws) {
         Gateway& own = *gateway;
         if (now < own.check_at) return;
         own.check_at = active_ ? now + timing::way_down_gap / checks_per_report : never;
         own.checks = (own.checks + 1) % checks_per_report;
         std::map<FlowId, bool> lost = std::exchange(own.reported, {});
-        for (const CommandRoute& route :
-             own.serving&& is_running() ? std::span(active_->plan.routes) : std::span<CommandRoute>()) {
+        const bool offers = own.serving && is_running() && !withdraws;
+        for (const CommandRoute& route : offers ? std::span(active_->plan.routes) : std::span<CommandRoute>()) {
             const FlowSpec* flow = own.host.find_flow(route.flow);
             if (flow == nullptr || flow->direction != Direction::down) continue;
             const std::optional<Downward::Assessment> way = sender.downward().assess(now, *flow);
@@ -448,7 +448,7 @@ void DataPlane::set_wired_time(const WiredTime& time) {
     wired.tail_mean += logic_->sender.bounds_up().theta.per_ms * wired.variance / 2;
 }
 
-void DataPlane::report_ways_down(Instant now) { logic_->report_ways_down(now); }
+void DataPlane::report_ways_down(Instant now, bool withdraws) { logic_->report_ways_down(now, withdraws); }
 
 Instant DataPlane::last_received() const { return logic_->gateway->last_received; }
 

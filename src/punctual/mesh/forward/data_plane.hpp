@@ -50,7 +50,8 @@ public:
     /// While it does not serve, it reports no way down, and its acknowledgements send devices to their other ways.
     void set_serving(Instant now, bool serving);
     void set_wired_time(const WiredTime& time);
-    void report_ways_down(Instant now);
+    /// With `withdraws`, it reports that it has none.
+    void report_ways_down(Instant now, bool withdraws = false);
     /// When it last accepted a frame with messages.
     [[nodiscard]] Instant last_received() const;
     /// Its life clock and its neighbours'. Its owner saves the plan, and calls `adopt` after `resume`.

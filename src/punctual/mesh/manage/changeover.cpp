@@ -28,9 +28,8 @@ constexpr int patience_with_many = 360;
 constexpr double few_callers = 40;
 /// For a gateway that has returned to link with its controllers.
 constexpr Duration comeback_wait = 1s;
-/// One that has stayed for less than this after its last comeback must be back for as long, since each death costs
-/// misses.
-constexpr Duration short_stay = 10s;
+/// A gateway that is merely cut off mostly returns within this time.
+constexpr Duration short_outage = 10s;
 
 double devices_for_a_gateway(const Change& change, std::size_t devices) {
     std::size_t gateways = 0;
@@ -157,23 +156,14 @@ Duration Changeover::settling_time(const Change& change, const Progress& progres
     const Layout& layout = view_.deployment.layout();
     const Timing timing(view_.hardware);
     // It only ends a cell that no other gateway can take, and a gateway that is merely cut off will serve that again.
-    if (change.regions.empty()) return short_stay;
+    if (change.regions.empty()) return short_outage;
     // Many nodes learn their new neighbours' clocks from beacons, of which every second is firm. A new hop key can't
     // wait for that, and mostly comes with the same links.
     const bool awaits_beacons =
         devices_for_a_gateway(change, progress.devices) > few_callers && change.hop_key == layout.hop_key;
     if (change.kind != Change::Kind::comeback) return awaits_beacons ? 2 * Timetable::beacon_period(timing) : 0s;
-    Duration wait = comeback_wait;
-    for (const Region& standby : layout.regions) {
-        if (!change.ends(standby.name)) continue;
-        if (!view_.can_run(standby)) return 0s;
-        for (const Region& before : change.regions) {
-            const bool came_back = before.notice.ends && before.notice.edition == change.edition;
-            if (came_back && (standby.notice.start_cycle - before.notice.start_cycle) * timing.cycle() < short_stay)
-                wait = short_stay;
-        }
-    }
-    return wait;
+    const auto is_dead = [&](const Region& standby) { return change.ends(standby.name) && !view_.can_run(standby); };
+    return std::ranges::any_of(layout.regions, is_dead) ? 0s : comeback_wait;
 }
 
 /// Such a plan would cut off the devices that have joined since it was made, or lack routes for new flows.

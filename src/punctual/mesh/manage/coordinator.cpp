@@ -22,17 +22,12 @@ constexpr Duration longest_peer_silence = 4 * status_gap;
 constexpr Duration time_to_link = 100ms;
 /// A gateway that has just started gives its peers this long to link, and to tell it of a plan that is running.
 constexpr Duration time_to_learn = 1s;
+/// Only so many gateways together can plan.
+constexpr int least_to_plan = 2;
 /// In a very deep plant, the far devices miss every survey.
 constexpr int most_false_starts = 2;
 /// Nodes measure and report the noise on new channels in this time, before a plan uses them.
 constexpr Duration time_to_scan = 3s;
-/// An obstacle that passes sooner is not worth two changes of plan.
-constexpr Duration longest_deafness = 5s;
-/// When an outage of all the air ends, a peer may hear this gateway's devices a moment before it does.
-constexpr Duration time_to_hear = 1s;
-/// After this, silence alone counts, in a plant so small that a needless change of plan costs little.
-constexpr Duration longest_unproven_deafness = 15s;
-constexpr std::size_t most_devices_on_suspicion = 200;
 
 struct Saved {
     Epoch epoch{};
@@ -55,7 +50,7 @@ Coordinator::Coordinator(Instant now, const RootCarrierPorts& ports, Joining& jo
       joining_(joining),
       runner_(runner),
       send_to_peer_(std::move(send_to_peer)),
-      heard_at_(now),
+      deafness_(now, view_, joining),
       review_at_(now) {}
 
 void Coordinator::set_directory(const Directory& directory) {
@@ -268,9 +263,10 @@ void Coordinator::learn_holding(Instant now, const Report& report, const DeviceR
     if (!view_.holds(*part)) acting_->courier.on_asked(now, report.device);
 }
 
-void Coordinator::learn(Instant now, const Report& report) {
+void Coordinator::learn(Instant now, const Report& report, bool is_from_a_peer) {
     std::optional<DeviceReport> contents = decode_report(report.contents, setup_);
     if (!contents || !std::ranges::binary_search(view_.lists.nodes, report.device)) return;
+    if (is_from_a_peer) deafness_.on_report_through_a_peer(now, report.device, *contents);
     if (contents->purpose == DeviceReport::Purpose::news) {
         // News of a loss that has waited out an outage may be overtaken by that of its end.
         NetworkTime& latest = acting_->news_sent_at[report.device];
@@ -331,40 +327,6 @@ void Coordinator::on_parcel(Instant now, const Parcel& parcel) {
     learn(now, report);
 }
 
-void Coordinator::on_heard(Instant now, Address sender) {
-    if (std::ranges::binary_search(view_.lists.gateways, sender)) return;
-    heard_at_ = now;
-    deaf_at_ = never;
-}
-
-/// Silence alone shows little, since the devices may be off. But this one is on, and has to reach another gateway.
-void Coordinator::check_hearing(Instant now, const Report& through_a_peer) {
-    if (now < heard_at_ + longest_deafness) return;
-    const std::vector<Address> way = view_.way_in_force(now, through_a_peer.device);
-    const bool is_lost = std::ranges::count(joining_.losses(), through_a_peer.device, &LinkLoss::neighbour) > 0;
-    if (is_lost || (!way.empty() && way.back() == view_.self)) deaf_at_ = std::min(deaf_at_, now + time_to_hear);
-}
-
-/// Over a weak way out, no report may leave the cell for minutes.
-bool Coordinator::has_long_been_deaf(Instant now) const {
-    if (now < heard_at_ + longest_unproven_deafness || view_.lists.devices.size() > most_devices_on_suspicion)
-        return false;
-    const auto is_child = [&](Address device) {
-        const Part* part = view_.deployment.find(device);
-        return part != nullptr && part->parent == view_.self;
-    };
-    const auto takes_a_child = [&](const Region& region) {
-        return std::ranges::any_of(region.members.devices, is_child);
-    };
-    const auto would_help = [&](const Change& change) {
-        return change.absent == view_.self && std::ranges::any_of(change.regions, takes_a_child);
-    };
-    const auto hears = [&](const auto& peer) {
-        return is_with_us(now, peer.second) && peer.second.status.hears_devices;
-    };
-    return std::ranges::any_of(peers_, hears) && std::ranges::any_of(view_.deployment.layout().changes, would_help);
-}
-
 void Coordinator::on_traffic(Instant now, std::size_t body_bytes) {
     if (acting_) acting_->courier.on_traffic(now, body_bytes);
 }
@@ -417,6 +379,7 @@ void Coordinator::on_message(Instant now, Address gateway, between_gateways::Mes
         if (status->epoch != peer->second.status.epoch) peer->second.has_our_knowledge = false;
         if (std::exchange(peer->second.status, *status) != *status) review_at_ = now;
         peer->second.heard_at = now;
+        if (is_with_us(now, peer->second)) acting_->flaps.merge(status->flaps);
         const std::optional<PlannedGateway>& ready = status->ready;
         if (is_with_us(now, peer->second) && ready && ready->address == gateway && ready->radios > 0)
             ready_at_[gateway] = {*ready, now};
@@ -428,10 +391,7 @@ void Coordinator::on_message(Instant now, Address gateway, between_gateways::Mes
                               peer->second.gave_its_knowledge |= knowledge.is_last;
                               learn(now, knowledge);
                           },
-                          [&](const Report& report) {
-                              check_hearing(now, report);
-                              learn(now, report);
-                          },
+                          [&](const Report& report) { learn(now, report, true); },
                           [&](Order& order) { fulfil_order(gateway, order.ticket, std::move(order.order)); },
                           [&](const Plans& plans) { acting_->dispatcher.on_plans(now, plans.ticket, plans.plans); }},
                body);
@@ -465,17 +425,48 @@ void Coordinator::forget_silent_gateways(Instant now) {
         };
         if (is_lost(lost) && std::ranges::any_of(ready_at_, may_follow)) return;
     }
+    // A gateway that is left alone may itself be the one that has gone.
+    const bool is_witness = std::ssize(ready_at_) - std::ranges::count_if(ready_at_, is_lost) >= least_to_plan;
+    for (const auto& entry : ready_at_) {
+        // One that still talks has chosen not to serve, or keeps the record of its own deafness.
+        const bool talks = peers_.contains(entry.first) && is_with_us(now, peers_.at(entry.first));
+        if (is_witness && is_lost(entry) && !talks && entry.first != view_.self)
+            acting_->flaps.on_departure(view_.time.mapping.to_network(now), entry.first);
+    }
     std::erase_if(ready_at_, is_lost);
+}
+
+std::vector<PlannedGateway> Coordinator::trusted_gateways(Instant now) const {
+    std::vector<PlannedGateway> all;
+    std::vector<PlannedGateway> steady;
+    for (const auto& [address, said] : ready_at_) {
+        all.push_back(said.first);
+        if (view_.deployment.region_of(address) ||
+            !acting_->flaps.holds_off(view_.time.mapping.to_network(now), address))
+            steady.push_back(said.first);
+    }
+    if (steady.size() == all.size() || std::ssize(steady) < least_to_plan) return all;
+    const auto has_no_place = [&](Address device) {
+        return view_.holdings.contains(device) && !view_.deployment.region_of(device);
+    };
+    return std::ranges::any_of(view_.lists.devices, has_no_place) ? all : steady;
 }
 
 void Coordinator::tell_status(Instant now) {
     follow_wires(now);
-    if (has_long_been_deaf(now)) deaf_at_ = std::min(deaf_at_, now + time_to_hear);
-    // Only two gateways together can plan.
-    if (ready_at_.size() - ready_at_.count(view_.self) < 2) deaf_at_ = never;
-    Status own{.unheard = ways_.unheard(), .hears_devices = now < heard_at_ + longest_deafness, .parting = parting_};
+    const auto hears_devices = [&](const auto& peer) {
+        return is_with_us(now, peer.second) && peer.second.status.hears_devices;
+    };
+    const NetworkTime time = view_.time.mapping.to_network(now);
+    const auto flaps = [&] { return acting_ && acting_->flaps.holds_off(time, view_.self); };
+    if (acting_ && deafness_.take_dropout(now, flaps())) acting_->flaps.on_departure(time, view_.self);
+    deafness_.review(now, {.has_heirs = std::ssize(ready_at_) - ready_at_.contains(view_.self) >= least_to_plan,
+                           .a_peer_hears_devices = std::ranges::any_of(peers_, hears_devices),
+                           .flaps = flaps()});
+    Status own{.unheard = ways_.unheard(), .hears_devices = deafness_.hears_devices(now), .parting = parting_};
     if (acting_) own.epoch = view_.time.epoch;
-    if (acting_ && group_ && serving_ && now < deaf_at_ && (acting_->surveyed || is_planned_for()))
+    if (acting_) own.flaps = acting_->flaps.records();
+    if (acting_ && group_ && serving_ && !deafness_.is_deaf(now) && (acting_->surveyed || is_planned_for()))
         own.ready = {view_.self, *group_, static_cast<std::uint8_t>(radios_)};
     if (own.ready) ready_at_[view_.self] = {*own.ready, now};
     for (auto& [address, peer] : peers_) {
@@ -486,10 +477,10 @@ void Coordinator::tell_status(Instant now) {
         if (!is_with_us(now, peer) || std::exchange(peer.has_our_knowledge, true)) continue;
         for (Knowledge& knowledge : all_knowledge()) send(address, std::move(knowledge));
     }
+    if (!acting_) return;
     forget_silent_gateways(now);
-    std::vector<PlannedGateway> ready;
-    for (const auto& [address, said] : ready_at_) ready.push_back(said.first);
-    if (!acting_ || std::exchange(view_.ready, ready) == ready) return;
+    const std::vector<PlannedGateway> ready = trusted_gateways(now);
+    if (std::exchange(view_.ready, ready) == ready) return;
     acting_->dispatcher.on_gateways(now);
     acting_->courier.reconsider(now);
 }

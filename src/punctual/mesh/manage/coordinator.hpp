@@ -5,8 +5,10 @@
 #include <variant>
 
 #include "punctual/mesh/manage/courier.hpp"
+#include "punctual/mesh/manage/deafness.hpp"
 #include "punctual/mesh/manage/dispatcher.hpp"
 #include "punctual/mesh/manage/false_start.hpp"
+#include "punctual/mesh/manage/flap_damping.hpp"
 #include "punctual/mesh/manage/link_page.hpp"
 #include "punctual/mesh/manage/peer_ways.hpp"
 #include "punctual/mesh/manage/stored_survey.hpp"
@@ -25,9 +27,10 @@ struct Status {
     std::vector<PeerWays::Unheard> unheard;  ///< A change of these waits for the next status.
     bool hears_devices = false;              ///< Likewise.
     bool parting = false;                    ///< It is about to stop in order.
+    std::vector<FlapDamping::Record> flaps;
 
     static auto fields(auto& self) {
-        return std::tie(self.epoch, self.ready, self.unheard, self.hears_devices, self.parting);
+        return std::tie(self.epoch, self.ready, self.unheard, self.hears_devices, self.parting, self.flaps);
     }
     bool operator==(const Status& other) const {
         return epoch == other.epoch && ready == other.ready && parting == other.parting;
@@ -117,8 +120,10 @@ public:
         review_at_ = now;
     }
     void on_parcel(Instant now, const Parcel& parcel);
-    /// Call it for every frame.
-    void on_heard(Instant now, Address sender);
+    /// Call it for every frame and acknowledgement of a device.
+    void on_device_heard(Instant now) { deafness_.on_heard(now); }
+    /// As `Deafness::is_suspected`.
+    [[nodiscard]] bool may_be_deaf(Instant now) const { return deafness_.is_suspected(now); }
     /// As in `Courier`.
     void on_traffic(Instant now, std::size_t body_bytes);
     void send_grant(Instant now, const Grant& grant);
@@ -153,6 +158,7 @@ private:
         bool surveyed = false;
         std::map<Address, NetworkTime> news_sent_at;
         FalseStart false_start;
+        FlapDamping flaps;
     };
 
     void follow_epoch(Instant now);
@@ -165,10 +171,10 @@ private:
     void request_survey(Instant now, Address device, const DeviceReport& report);
     void report_own_news(Instant now);
     void check_survey(Instant now);
-    void check_hearing(Instant now, const between_gateways::Report& through_a_peer);
-    [[nodiscard]] bool has_long_been_deaf(Instant now) const;
     void follow_wires(Instant now);
     void forget_silent_gateways(Instant now);
+    /// Those that say that they are ready, without any that flap while the others can do without them.
+    [[nodiscard]] std::vector<PlannedGateway> trusted_gateways(Instant now) const;
     void on_message(Instant now, Address gateway, between_gateways::Message message);
     void send_bytes(Address gateway, ByteView bytes);
     void pass_on(between_gateways::Relayed relayed);
@@ -180,7 +186,7 @@ private:
     /// Merges it, but keeps the cells that are running here and that its issuer has given up for lost.
     void merge(Instant now, const PlanUpdate& update);
     void follow_layout(Instant now);
-    void learn(Instant now, const between_gateways::Report& report);
+    void learn(Instant now, const between_gateways::Report& report, bool is_from_a_peer = false);
     void fulfil_order(Address asker, Dispatcher::Ticket ticket, PlanOrder order);
     template <class Result>
     void compute(std::function<Computed<Result>()> work, std::function<void(Instant, const Result&)> done);
@@ -197,8 +203,7 @@ private:
     std::optional<RadioGroup> group_;
     bool serving_ = false;
     bool parting_ = false;
-    Instant heard_at_;               ///< Of a device's last frame.
-    Instant deaf_at_ = never;        ///< From then on it is not ready, and the others take its cell as if it were dead.
+    Deafness deafness_;
     std::map<Address, Peer> peers_;  ///< Those with a link, or a way round.
     PeerWays ways_{view_.self};
     /// When each gateway last said that it is ready. That outlasts a link, so a quick restart changes no plan.
