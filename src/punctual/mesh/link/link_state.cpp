@@ -7,8 +7,15 @@ namespace {
 
 /// Between a rival's burst, which is over in a cycle or two, and a fade, which lasts for seconds.
 constexpr Duration trouble_memory = 400ms;
-/// The share of failures whose cause is still there at the next try.
+/// The share of a good link's failures whose cause is still there at the next try.
 constexpr float lasting_failures = 0.3F;
+/// The chance that such a cause begins with a given try.
+constexpr float trouble_onset = 0.01F;
+constexpr int most_usual_tries = 128;
+/// A link is broken after a run of failures that its usual loss would begin only this often.
+constexpr float needless_breaks = 1e-4F;
+/// More would keep a busy relay from its rescue links for longer than its readings live.
+constexpr int most_failures_to_break = 2 * failures_to_break;
 /// The long run is about the last 30 tries.
 constexpr float learning_rate = 1.0F / 32;
 constexpr float forgiving_rate = learning_rate / 16;
@@ -21,6 +28,9 @@ constexpr double even_margin_db = 2;
 constexpr double fade_step_db = 1.5;
 /// A change of channel risks a cycle, if the acknowledgement of the frame that names it is lost.
 constexpr double gain_for_a_change = 0.02;
+/// The plan keeps rivals off an appointment's first channel. So a spare must seem better by so many standard errors
+/// of the difference, or even loss would make each seem the best in turn.
+constexpr double errors_for_a_spare = 2;
 /// A broken link is tried often enough to lengthen an outage by an eighth at most, and at least every so many cycles.
 constexpr int outage_per_retry_gap = 8;
 constexpr int longest_retry_gap = 15;
@@ -90,8 +100,9 @@ double LinkState::chance(Instant now, Channel channel, float success) const {
 
 std::uint8_t LinkState::best_channel(Instant now, std::size_t appointment, std::uint8_t present) const {
     const auto& channels = plan.appointments[appointment].channels;
+    const double doubt = errors_for_a_spare * std::sqrt(usual_success_ * (1 - usual_success_) * learning_rate);
     const auto chance_of = [&](std::size_t index) {
-        return chance(now, channels[index].channel, appointments[appointment].success[index]);
+        return chance(now, channels[index].channel, appointments[appointment].success[index]) - (index > 0 ? doubt : 0);
     };
     std::uint8_t best = present;
     double to_beat = chance_of(present) + gain_for_a_change;
@@ -104,7 +115,18 @@ std::uint8_t LinkState::best_channel(Instant now, std::size_t appointment, std::
     return best;
 }
 
+void LinkState::learn_usual_success(bool answered) {
+    if (failures_ > 0) return;
+    if (usual_tries_ < most_usual_tries) ++usual_tries_;
+    usual_success_ += ((answered ? 1.0F : 0.0F) - usual_success_) / static_cast<float>(usual_tries_);
+}
+
 void LinkState::on_success(Instant now, Channel channel, float& success, double margin_db) {
+    learn_usual_success(true);
+    breaks_at_ = 1;
+    for (float run = 1 - usual_success_; run > needless_breaks && breaks_at_ < most_failures_to_break; ++breaks_at_)
+        run *= 1 - usual_success_;
+    breaks_at_ = std::max<std::uint8_t>(breaks_at_, failures_to_break);
     success += learning_rate * (1 - success);
     const double risk = 1 / (1 + std::exp((std::max(margin_db, even_margin_db) - even_margin_db) / fade_step_db));
     set_trouble(now, channel, static_cast<float>(risk));
@@ -131,11 +153,15 @@ void LinkState::on_failure(Instant now, Channel channel, float& success) {
     const float risk = trouble(now, channel);
     // What the trouble or an outage explains says nothing of the long run.
     if (!is_broken()) success -= learning_rate * success * (1 - risk);
-    set_trouble(now, channel, std::min(risk + lasting_failures * (1 - risk), 1 - learning_rate));
+    // By Bayes' rule, the more a link usually loses, the less one failure says of the next.
+    const float suspected = risk + trouble_onset;
+    const float lasting = std::min(suspected / (suspected + 1 - usual_success_), lasting_failures);
+    set_trouble(now, channel, std::min(risk + lasting * (1 - risk), 1 - learning_rate));
+    learn_usual_success(false);
     failing_since_ = std::min(failing_since_, now);
     success_ -= learning_rate * success_;
     if (success_ < poor_success) poor_since_ = std::min(poor_since_, now);
-    failures_ = std::min(failures_ + 1, INT16_MAX);
+    if (failures_ < INT16_MAX) ++failures_;
     if (is_broken())
         retry_at_ =
             now + std::clamp((now - failing_since_) / outage_per_retry_gap, cycle_ / 2, longest_retry_gap * cycle_);

@@ -9,7 +9,7 @@
 
 namespace punctual::mesh {
 
-/// So many failed tries in a row mean that a link is broken. A good link does that about once in 10,000 tries.
+/// So many failed tries in a row mean that a good link is broken. One that usually loses more is given more.
 inline constexpr int failures_to_break = 3;
 
 /// What a sender has learnt of one planned link.
@@ -40,8 +40,11 @@ public:
     /// `margin_db` is by how much the acknowledgement was stronger than the weakest that can be heard.
     void on_success(Instant now, Channel channel, float& success, double margin_db);
     void on_failure(Instant now, Channel channel, float& success);
+    /// The share of its tries that are answered, over minutes. Only a try that follows a success counts, so fades and
+    /// outages hardly do. What it lacks of 1 is loss that no pause or change of channel avoids.
+    [[nodiscard]] float usual_success() const { return usual_success_; }
     [[nodiscard]] int failures() const { return failures_; }
-    [[nodiscard]] bool is_broken() const { return failures_ >= failures_to_break; }
+    [[nodiscard]] bool is_broken() const { return failures_ >= breaks_at_; }
     /// When to find out whether a broken link has mended. The wait grows with each failure.
     [[nodiscard]] Instant retry_at() const { return retry_at_; }
     [[nodiscard]] Instant failing_since() const { return failing_since_; }
@@ -84,13 +87,17 @@ private:
     [[nodiscard]] float trouble(Instant now, Channel channel) const { return troubles_[channel] * trouble_left(now); }
     [[nodiscard]] float trouble_left(Instant now) const;
     void set_trouble(Instant now, Channel channel, float risk);
+    void learn_usual_success(bool answered);
 
     /// One at most, made when it is first needed. Most links carry one priority, and a relay has 32 of them.
     std::vector<HopMeter> lesser_meter_;
     ByChannel<float> troubles_{};  ///< As of `troubled_at_`.
     Instant troubled_at_ = never;
     Duration cycle_;
-    int failures_ = 0;
+    float usual_success_ = 0.98F;
+    std::uint8_t usual_tries_ = 8;  ///< The weight of `usual_success_`.
+    std::uint8_t breaks_at_ = failures_to_break;
+    std::int16_t failures_ = 0;
     Instant failing_since_ = never;
     Instant succeeded_at_ = Instant::min();
     float success_ = 1;  ///< Of its recent tries.
