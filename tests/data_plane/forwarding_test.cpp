@@ -29,15 +29,20 @@ TEST_P(AtEveryHop, AReadingThatNoBoundFitsIsCountedAndTakesSpareRoom) {
     EXPECT_EQ(rig.on_time(pressure), 1);
 }
 
-TEST_P(AtEveryHop, AReadingThatNoBoundFitsGoesLast) {
-    Rig rig(4);
-    rig.start(chain().plan);
-    run_to_tick(rig, 150);
-    rig.send(GetParam(), level, {.deadline = 26ms, .q_class = 3, .priority = 0});
-    for (int count = 0; count < 12; ++count) rig.send(GetParam(), pressure, {.deadline = 1s, .priority = 3});
-    rig.run_for(1s);
-    EXPECT_EQ(rig.on_time(level), 0);
-    EXPECT_EQ(rig.on_time(pressure), 1);
+TEST_P(AtEveryHop, AReadingThatNoBoundFitsTakesOnlyRoomThatNoBoundNeeds) {
+    /// The shares on time of one such reading, and of a dozen promised ones of a lesser flow that fill the frame.
+    const auto play = [](Duration lesser_deadline) {
+        Rig rig(4);
+        rig.start(chain().plan);
+        run_to_tick(rig, 150);
+        rig.send(GetParam(), level, {.deadline = 26ms, .q_class = 3, .priority = 0});
+        for (int count = 0; count < 12; ++count)
+            rig.send(GetParam(), pressure, {.deadline = lesser_deadline, .q_class = 0, .priority = 3});
+        rig.run_for(1s);
+        return std::pair(rig.on_time(level), rig.on_time(pressure));
+    };
+    EXPECT_EQ(play(1s), std::pair(1.0, 1.0));
+    EXPECT_EQ(play(80ms).first, 0);
 }
 
 TEST_P(AtEveryHop, AReadingsRetryAsksItsBoundAgain) {

@@ -13,16 +13,12 @@ constexpr Duration stale_news = 1s;
 constexpr int most_spills = 2;
 /// A backlog of so many cycles' appointments does not drain by itself.
 constexpr int swamping_cycles = 3;
-/// A reading gives way to lesser ones only if its bound would still fit so many cycles later. With fewer, it would
-/// spend here what later hops may need.
+/// A reading that has so many cycles to spare is in no hurry: its path will hardly fail that often.
 constexpr int spare_cycles = 3;
 /// A receipt or proof that is so many cycles behind its turn can wait no longer.
 constexpr int overdue_cycles = 6;
 
 constexpr double cost_of_no_bound = 100;  ///< Beyond all the others together.
-
-/// The order in which messages take a frame's room.
-enum class Tier : std::uint8_t { pressed, fitting, unfit, spare, hopeless };
 
 }  // namespace
 
@@ -72,9 +68,8 @@ std::optional<Slot> Upward::choose_appointment(Instant now, Instant from, bool h
             return !message.urgent && item.tries == 0 &&
                    arrival + (message.is_reading() ? next->bounds.of(message) : 0us) <= item.turn;
         };
-        double bits = 0;
-        for (const Queued& item : queue_.items()) bits += item.waits(Direction::up) ? item.bits : 0;
-        const bool is_light = !hurry && bits <= fitted_.resting_fill * static_cast<double>(byte_bits * slot.body_bytes);
+        const bool is_light =
+            !hurry && waiting_bits() <= fitted_.resting_fill * static_cast<double>(byte_bits * slot.body_bytes);
         const bool wants_news = !link->plan.gateway && now > link->news_at + stale_news;
         while (is_light && slot.cycle <= link->appointments[index].search.rests_until() &&
                !(wants_news && is_news_cycle(link->plan.neighbour, slot.cycle)) &&
@@ -129,8 +124,7 @@ Upward::Spill Upward::first_to_spill(Instant now, const Option& appointment) con
     // Where the plan counts on windows, they take all that has no room, as far as they succeed. Elsewhere that cost the
     // valves of an overloaded hall an eighth of their share, so only a reading that would be late may go.
     const bool is_ample = ways_.has_ample_windows();
-    double waiting = 0;
-    for (const Queued& item : queue_.items()) waiting += item.waits(Direction::up) ? item.bits : 0;
+    const double waiting = waiting_bits();
     const bool has_backlog = is_ample && waiting > bits_per_cycle();
     // A retry keeps time in hand. A wait of a cycle would also raise every bound behind this hop.
     const bool retries_at_once = is_ample || !shedding_.is_crowded();
@@ -179,7 +173,7 @@ const Queued* Upward::first_to_go(Instant now, Instant from) {
     return first;
 }
 
-double Upward::cost(Instant now, const Option& window, const Queued& first, std::size_t waiting_bits) {
+double Upward::cost(Instant now, const Option& window, const Queued& first, std::size_t all_bits) {
     const auto cycles = [&](Duration time) { return to_ms(time) / to_ms(clock_.timing.cycle()); };
     const Slot& slot = window.slot;
     const Link& link = slot.link->plan;
@@ -195,21 +189,21 @@ double Upward::cost(Instant now, const Option& window, const Queued& first, std:
            fitted_.cost_of_queues * cycles(window.queues.wait) +
            fitted_.cost_of_haste * std::max(0.0, 1 + cycles(window.arrival(first) - first.turn)) +
            (replaces_appointment ? fitted_.cost_of_a_loaded_detour : fitted_.cost_of_a_detour) * detours +
-           (slot.holds(waiting_bits) ? 0 : fitted_.cost_of_leaving + fitted_.cost_of_no_room * lacking_room) +
+           (slot.holds(all_bits) ? 0 : fitted_.cost_of_leaving + fitted_.cost_of_no_room * lacking_room) +
            fitted_.cost_of_chance * random_.uniform() + (harms ? fitted_.cost_of_harm : 0) +
            (window.fits(first) ? 0 : cost_of_no_bound);
 }
 
 std::optional<Slot> Upward::choose_window(Instant now, Instant from) {
-    std::size_t waiting_bits = 0;
+    std::size_t all_bits = 0;
     FlowRank first_rank = last_rank;
     for (const Queued& item : queue_.items()) {
         if (!item.waits(Direction::up)) continue;
-        waiting_bits += item.bits;
+        all_bits += item.bits;
         first_rank = std::min(first_rank, item.rank);
     }
     windows_.clear();
-    if (waiting_bits == 0 || ways_.all().empty()) return std::nullopt;
+    if (all_bits == 0 || ways_.all().empty()) return std::nullopt;
     std::optional<Option> appointment;
     if (const LinkState* parent = ways_.appointed(); parent != nullptr && ways_.works(now, *parent)) {
         appointment = option(now, choose_appointment(now, from, true).value());
@@ -229,7 +223,7 @@ std::optional<Slot> Upward::choose_window(Instant now, Instant from) {
                             (slot.cycle == spill_cycle_ && spills_ >= most_spills && !ways_.has_ample_windows()) ||
                             slot.link->window_chance(now, slot.index) < fitted_.least_spill_chance))
             continue;
-        if (const double price = cost(now, window, *first, waiting_bits); best == nullptr || price < least) {
+        if (const double price = cost(now, window, *first, all_bits); best == nullptr || price < least) {
             best = &window;
             least = price;
         }
@@ -249,8 +243,14 @@ void Upward::on_missed(const Slot& slot) {
     }
 }
 
-bool Upward::goes_last(Instant now, const Queued& item) const {
-    return item.message.is_spare() || shedding_.is_in_excess(item.rank) || item.rank > level(now);
+double Upward::waiting_bits() const {
+    double bits = 0;
+    for (const Queued& item : queue_.items()) bits += item.waits(Direction::up) ? item.bits : 0;
+    return bits;
+}
+
+bool Upward::has_room_for(Instant now, FlowRank rank) const {
+    return !shedding_.is_in_excess(rank) && rank <= level(now);
 }
 
 Instant Upward::await_news(Instant now, Instant from) const {
@@ -264,9 +264,29 @@ Instant Upward::await_news(Instant now, Instant from) const {
     return std::max(from, clock_.start_of(cycle));
 }
 
+Upward::Precedence Upward::precedence(Instant now, const Option& here, const Queued& item, Duration backlog) const {
+    const Message& message = item.message;
+    const Duration cycle = clock_.timing.cycle();
+    const TrafficClass of_class = class_of(item.rank);
+    const Duration slack = message.expires - here.arrival(item);
+    const bool fits = !message.is_spare() && here.fits(item);
+    if (here.is_hopeless(item)) return {Tier::hopeless, 0};
+    // Those that lose, lose as few flows as they can.
+    if (!has_room_for(now, item.rank) || (message.is_spare() && slack < 0us)) return {Tier::spare, item.rank};
+    if (item.deliveries > 0) return {Tier::unfit, of_class};
+    if (!message.has_deadline() && !message.is_spare()) {
+        if (!fits) return {Tier::unfit, of_class};
+        return now > item.turn + overdue_cycles * cycle ? Precedence{Tier::needed, of_class}
+                                                        : Precedence{Tier::fitting, 0};
+    }
+    // It may give way for as long as the backlog lasts, and keeps a cycle in hand.
+    if (fits && !here.fits(item, std::max(backlog, cycle) + cycle)) return {Tier::needed, of_class};
+    if (slack < 0us) return {Tier::unfit, of_class};
+    return slack < backlog + spare_cycles * cycle ? Precedence{Tier::urgent, of_class} : Precedence{Tier::fitting, 0};
+}
+
 void Upward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& parcels, const HopWatch& watch) {
     const Option here = option(now, slot);
-    const Duration cycle = clock_.timing.cycle();
     const WaysUp::Way* present = ways_.present(now);
     // What a broken link takes is only held up, but what a closed one takes is lost.
     if (WaysUp::is_closed(now, *slot.link) && present != nullptr && ways_.works(now, *present->link)) return;
@@ -286,33 +306,25 @@ void Upward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& pa
                (backoff(now).open_at(item.rank) <= now && std::ranges::any_of(windows_, takes));
     };
 
-    boost::container::small_vector<std::tuple<Tier, int, Queued*>, 64> order;
+    const Duration backlog = static_cast<int>(waiting_bits() / bits_per_cycle()) * clock_.timing.cycle();
+    boost::container::small_vector<std::pair<Precedence, Queued*>, 64> order;
     for (Queued& item : queue_.items()) {
         if (!item.waits(Direction::up)) continue;
         const Message& message = item.message;
-        Tier tier = Tier::spare;
         if (!message.is_spare() && here.fits(item)) {
             if (message.has_deadline()) item.fitted = slot.link->plan.neighbour;
-            const bool pressed = message.has_deadline() ? !here.fits(item, spare_cycles * cycle)
-                                                        : now > item.turn + overdue_cycles * cycle;
-            tier = pressed ? Tier::pressed : Tier::fitting;
         } else if (!message.is_spare()) {
             if (!goes_last(now, item) && fits_elsewhere(item)) continue;
             if (message.has_deadline()) queue_.count_unfit(item);
-            tier = Tier::unfit;
         }
-        if (item.deliveries > 0) tier = std::max(tier, Tier::unfit);
-        if (goes_last(now, item)) tier = Tier::spare;
-        if (here.is_hopeless(item)) tier = Tier::hopeless;
-        // Among those that have room, the most urgent of a class goes first. The others lose as few flows as they can.
-        const int place = tier == Tier::fitting ? 0 : tier == Tier::spare ? item.rank : class_of(item.rank);
-        order.emplace_back(tier, place, &item);
+        order.emplace_back(precedence(now, here, item, backlog), &item);
     }
     std::ranges::sort(order);
 
     bool has_parcels = false;
     double packed_bits = 0;
-    for (const auto& [tier, priority, item] : order) {
+    for (const auto& [precedence, item] : order) {
+        const Tier tier = precedence.first;
         if (tier > Tier::fitting && !std::exchange(has_parcels, true)) parcels.pack(slot, packer);
         if (packer.is_full() || tier == Tier::hopeless) break;
         Message message = item->message;

@@ -19,7 +19,7 @@ namespace punctual::mesh {
 /// Picks a device's slots towards the gateways, and what goes in each.
 ///
 /// A promised reading goes only in a slot whose bound fits its time left. One that no slot fits is counted, and takes
-/// the room that the others leave.
+/// only room that no promised reading needs for its own bound.
 class Upward {
 public:
     Upward(const SlotClock& clock, WaysUp& ways, BoundsUp& bounds, Queue& queue, Random& random,
@@ -59,6 +59,18 @@ private:
         [[nodiscard]] bool is_hopeless(const Queued& item) const;
     };
 
+    /// The order in which messages take a frame's room.
+    enum class Tier : std::uint8_t {
+        needed,    ///< Its bound fits this slot, and might not fit the turn that it would have to wait for.
+        urgent,    ///< A reading, promised or not, that a few failures would make late.
+        fitting,   ///< It can wait.
+        unfit,     ///< It is late by the plan, or is only a repeat.
+        spare,     ///< Its rank has no room.
+        hopeless,  ///< It is not sent.
+    };
+    /// With a place in the tier. Equals go in the queue's order, which is by deadline.
+    using Precedence = std::pair<Tier, int>;
+
     /// A message that had better not wait for its appointment.
     struct Spill {
         const Queued* item = nullptr;
@@ -72,9 +84,15 @@ private:
     [[nodiscard]] Spill first_to_spill(Instant now, const Option& appointment) const;
     const Queued* first_to_go(Instant now, Instant from);
     [[nodiscard]] const WindowBackoff& backoff(Instant now) const;
-    [[nodiscard]] double cost(Instant now, const Option& window, const Queued& first, std::size_t waiting_bits);
-    /// It is spare, or its rank has no room here or further on.
-    [[nodiscard]] bool goes_last(Instant now, const Queued& item) const;
+    [[nodiscard]] double cost(Instant now, const Option& window, const Queued& first, std::size_t all_bits);
+    [[nodiscard]] double waiting_bits() const;
+    /// Here and further on.
+    [[nodiscard]] bool has_room_for(Instant now, FlowRank rank) const;
+    [[nodiscard]] bool goes_last(Instant now, const Queued& item) const {
+        return item.message.is_spare() || !has_room_for(now, item.rank);
+    }
+    /// `backlog` is how long the last of the queue will wait.
+    [[nodiscard]] Precedence precedence(Instant now, const Option& here, const Queued& item, Duration backlog) const;
     /// The start of the parent's next news cycle, if the heartbeat of a flow that is shed should wait for that.
     [[nodiscard]] Instant await_news(Instant now, Instant from) const;
     /// How long a reading that can't wait would wait here just now, behind others of its kind.
