@@ -179,6 +179,27 @@ TEST_F(Marks, AValveHasNoneForTheCommandsThatWentWithAGatewayAndOneAtItsReturn) 
     EXPECT_THAT(seat.marks(valve), testing::IsEmpty());
 }
 
+TEST_F(Marks, AValveThatGoesOnMissingAfterAGatewaysLossIsMarkedWithinTwoSeconds) {
+    FlowSpec& commanded = directory.flows[number(valve)].spec;
+    commanded.period = commanded.min_period = 100ms;
+    commanded.q = 0.95;
+    Seat& seat = add({valve});
+    const auto commands = [&](int count, std::optional<Duration> delay) {
+        receipt_delay = [delay] { return delay; };
+        repeat(count, 100ms, [&](int) { command(seat); });
+    };
+    commands(1000, 30ms);
+    gateways[2].running = false;
+    const Instant first_miss = now;
+    commands(5, std::nullopt);
+    repeat(20, 0s, [&](int) {
+        commands(2, 30ms);
+        commands(1, std::nullopt);
+        commands(4, 30ms);
+    });
+    EXPECT_LE(to_ms(seat.marks(valve).at(0).since - first_miss), 2000);
+}
+
 /// Four outages of 3 s, each as soon as the flow is admitted, then 20 s of calm and a fifth.
 struct FiveOutages : Marks {
     FiveOutages() {

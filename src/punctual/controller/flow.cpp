@@ -122,7 +122,7 @@ std::string Flow::obstacle(const FlowSpec& wanted) const {
 void Flow::adopt(const FlowSpec& spec) {
     if (spec.deadline != spec_.deadline) delays_ = {};
     if (spec.deadline != spec_.deadline || spec.q != spec_.q) {
-        test_ = MissTest(spec.q);
+        test_ = PathTest(spec.q);
         ledger_.reset(spec.q);
         stretches_ = Stretches(spec.q);
     }
@@ -259,9 +259,6 @@ Cause Flow::own_trouble(Lookout& lookout) {
         return Cause::missing;
     const bool admitted = admission_.admitted();
     const bool failing_over = admitted && around_.gateways.failing_over(around_.now);
-    // Commands follow one gateway until the controller knows that it is lost. They say nothing of the way that is left,
-    // which has its own lease. They still cost budget and balance.
-    if (failing_over && spec_.direction == Direction::down) test_.restart();
     const Cause verdict = path_.trouble(lookout, spec_.direction, admitted, failing_over);
     if (verdict == Cause::no_route && admission_.state() == FlowState::pending) warnings_.await_path(around_.now);
     if (admitted && is_forecast(verdict) && pace_.last() > timing::telling_pace && path_.has_leapt()) path_.believe();
@@ -439,7 +436,7 @@ void Flow::count_missed(const MissRun& run) {
         return ledger_.missed_before_mark(promised);
     }
     const Instant sent = std::max(run.sent_after, admission_.admitted_from());
-    test_.missed(sent, promised);
+    test_.missed(sent, promised, spec_.direction == Direction::down && around_.gateways.failing_over(around_.now));
     ledger_.missed(sent, promised);
     stretches_.missed(sent, promised);
     delays_.add(around_.now, spec_, std::nullopt);

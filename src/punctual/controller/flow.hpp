@@ -231,7 +231,7 @@ private:
     bool calm_only_ = false;          ///< Readmitted after `pardon`, with too little budget for an outage in an alarm.
     Admission admission_;
     Lease lease_;
-    MissTest test_;
+    PathTest test_;
     Ledger ledger_;
     Stretches stretches_;
     Trial trial_;

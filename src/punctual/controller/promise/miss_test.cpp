@@ -59,4 +59,26 @@ std::int64_t MissTest::misses_to_fail() const {
     return failed_ ? 1 : std::max<std::int64_t>(1, short_by - (run_ == 0 ? set_aside_ : 0));
 }
 
+void PathTest::on_time() {
+    lasting_.on_time();
+    if (failover_) failover_->test.on_time();
+}
+
+void PathTest::missed(Instant sent, std::int64_t misses, bool with_a_gateway) {
+    if (with_a_gateway && !failover_) failover_ = {lasting_, sent};
+    if (!with_a_gateway) lasting_.missed(sent, misses);
+    if (failover_) failover_->test.missed(sent, misses);
+}
+
+void PathTest::restart() {
+    lasting_.restart();
+    failover_.reset();
+}
+
+bool PathTest::stands(Lookout& lookout, Duration pace, Duration early) {
+    if (whole().stands(lookout, pace, early)) return true;
+    if (failover_ && lookout.passed(mark_due(failover_->first_miss, early))) failover_.reset();
+    return lasting_.stands(lookout, pace, early);
+}
+
 }  // namespace punctual::control

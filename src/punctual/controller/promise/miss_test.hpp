@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "punctual/controller/lookout.hpp"
 #include "punctual/controller/promise/terms.hpp"
@@ -42,6 +43,36 @@ private:
     Instant since_;  ///< The first miss of that score.
     std::int64_t run_ = 0;
     bool failed_ = false;
+};
+
+/// A flow's `MissTest`, with an allowance for the commands that follow a gateway until it is known to be lost.
+///
+/// Those misses count in full for as long as they could bring a mark in time, so a heavy loss that begins with them is
+/// marked like any other. After that they are left out, since they say nothing of the way that is left.
+class PathTest {
+public:
+    PathTest() = default;
+    explicit PathTest(double q) : lasting_(q) {}
+
+    void on_time();
+    void missed(Instant sent, std::int64_t misses, bool with_a_gateway);
+    void restart();
+
+    [[nodiscard]] std::int64_t misses_to_fail() const { return whole().misses_to_fail(); }
+    [[nodiscard]] bool failed() const { return whole().failed(); }
+    bool stands(Lookout& lookout, Duration pace, Duration early);
+    [[nodiscard]] bool suspect() const { return lasting_.suspect(); }
+
+private:
+    struct Failover {
+        MissTest test;
+        Instant first_miss;
+    };
+
+    [[nodiscard]] const MissTest& whole() const { return failover_ ? failover_->test : lasting_; }
+
+    MissTest lasting_;
+    std::optional<Failover> failover_;
 };
 
 }  // namespace punctual::control
