@@ -27,14 +27,6 @@ TEST(Bound, ChernoffIsTheLesserForRetriesAtAHighQ) {
     EXPECT_EQ(delay_bound(path, {0.3F}, 0.999), chernoff_bound(path, {0.3F}, 0.999));
 }
 
-TEST(Bound, TheChanceOfExceedingItIsOneLessQ) {
-    Delay path = 4 * planned_hop(3ms, 3ms, 0.8, {0.3F}).delay({0.3F});
-    path.drop = 0.0005F;
-    for (const double q : {0.5, 0.9, 0.99, 0.999})
-        EXPECT_NEAR(chance_over(path, {0.3F}, delay_bound(path, {0.3F}, q).value()), 1 - q, (1 - q) / 100) << q;
-    EXPECT_EQ(chance_over(path, {0.3F}, 10ms), 1);
-}
-
 TEST(Bound, HoldsOnPathsOfAnyShape) {
     Random random(1);
     for (int path = 0; path < 50; ++path) {
@@ -60,15 +52,6 @@ TEST(Bound, HoldsOnPathsOfAnyShape) {
     }
 }
 
-TEST(Bound, AHopThatFailsLessThanTheFlowMayMissNeedsNoSlack) {
-    const DelaySamples hop = planned_hop({}, 33ms, 0.97, theta);
-    ClassBounds bounds(hop.delay(theta), theta);
-    EXPECT_GT(bounds.of({.q_class = 1}), 20ms);
-    bounds.tighten(hop.prompt(), theta);
-    EXPECT_EQ(bounds.of({.q_class = 1}), 0ms);
-    EXPECT_GE(bounds.of({.q_class = 2}), 33ms);
-}
-
 TEST(HopMeter, ForgetsAnOutageAltogether) {
     HopMeter meter;
     meter.set_prior(planned_hop({}, 33ms, 1, theta), theta);
@@ -79,16 +62,17 @@ TEST(HopMeter, ForgetsAnOutageAltogether) {
 }
 
 TEST(AckNews, SurvivesItsCoding) {
-    const WayUpNews up{{12, 30, 25, 0.01F}, {40ms, 2}, 1300};
+    const WayUpNews up{
+        .excess = {12ms, {0, 0.02F, 0.5F, 0.05F, 0, 0.001F}}, .queues = {40ms, 2}, .level = 1300, .repeats = 0.108F};
     const AckNews bytes = encode(News{up, true});
     EXPECT_LE(bytes.size(), ack_news_bytes);
     const News news = decode_news(bytes).value();
     EXPECT_TRUE(news.damaging);
     const auto& got = std::get<WayUpNews>(news.topic);
-    EXPECT_NEAR(got.excess.mean, 12, 0.5);
-    EXPECT_NEAR(got.excess.variance, 30, 3);
-    EXPECT_NEAR(got.excess.tail_mean, 25, 1);
-    EXPECT_NEAR(got.excess.drop, 0.01, 0.002);
+    EXPECT_NEAR(to_ms(got.excess.base), 12, 0.5);
+    for (std::size_t index = 0; index < up.excess.rates.size(); ++index)
+        EXPECT_NEAR(got.excess.rates.at(index), up.excess.rates.at(index), 0.13 * up.excess.rates.at(index)) << index;
+    EXPECT_FLOAT_EQ(got.repeats, 0.1F);
     EXPECT_NEAR(to_ms(got.queues.for_rank(2 * ranks_per_class)), 40, 1.5);
     EXPECT_EQ(got.queues.for_rank(2 * ranks_per_class - 1), 0us);
     EXPECT_EQ(std::tuple(got.level, got.closed, got.crowded), std::tuple(1300, false, true));
@@ -110,7 +94,7 @@ TEST(AckNews, AnyBytesAreSafeToDecode) {
         for (std::uint8_t& byte : bytes) byte = static_cast<std::uint8_t>(random.bits());
         const std::optional<News> news = decode_news(bytes);
         accepted += news ? 1 : 0;
-        EXPECT_TRUE(!news || encode(*news).size() == bytes.size());
+        EXPECT_TRUE(!news || decode_news(encode(*news)).has_value());
     }
     EXPECT_GT(accepted, 0);
 }

@@ -148,18 +148,31 @@ TEST(Forwarding, AReadingsBoundFollowsAHopThatItCannotSee) {
     EXPECT_EQ(calm.verdict, Verdict::fits);
     EXPECT_EQ(std::pair(calm.hops, calm.via), std::pair(std::uint8_t{3}, node(2)));
     EXPECT_EQ(assess(rig, leaf, sensor(20ms)).verdict, Verdict::path_too_slow);
+    EXPECT_EQ(assess(rig, leaf, sensor(55ms)).verdict, Verdict::fits);
 
     rig.schedule({.what = event::Loss{.drop = 0.3, .devices = {0}}});
     rig.repeat(23ms, 6s, offer);
-    const PathReport lossy = assess(rig, leaf, sensor(100ms));
+    const PathReport lossy = assess(rig, leaf, sensor(85ms));
     EXPECT_EQ(lossy.strict_verdict, Verdict::busy_relay);
-    EXPECT_NE(assess(rig, leaf, sensor(60ms)).verdict, Verdict::fits) << "a quarter could be late";
-    FlowSpec fast = sensor(100ms);
+    EXPECT_NE(assess(rig, leaf, sensor(55ms)).verdict, Verdict::fits) << "a quarter could be late";
+    FlowSpec fast = sensor(85ms);
     fast.period = 50ms;
     EXPECT_EQ(assess(rig, leaf, fast).verdict, Verdict::fits) << "its own messages will tell";
     EXPECT_EQ(assess(rig, leaf, fast).bound, lossy.bound);
     rig.repeat(23ms, 30s, [&] { rig.send(leaf, pressure, {.deadline = assess(rig, leaf, sensor(1s)).bound.value()}); });
     EXPECT_GE(rig.on_time(pressure), 0.95);
+}
+
+TEST(Forwarding, AReadingsBoundIsTrueAndTightWhereFramesAndAcknowledgementsAreLost) {
+    Rig rig(4);
+    rig.start(chain().plan);
+    rig.schedule({.what = event::Loss{.drop = 0.1, .devices = {0, 2}}});
+    rig.repeat(47ms, 10s, [&] { rig.send(leaf, valve, {.deadline = 1s}); });
+    const auto bound = [&] { return assess(rig, leaf, sensor(1s)).bound.value(); };
+    rig.repeat(47ms, 100s, [&] { rig.send(leaf, pressure, {.deadline = bound()}); });
+    rig.repeat(47ms, 100s, [&] { rig.send(leaf, level, {.deadline = scaled(bound(), 0.75)}); });
+    EXPECT_GE(rig.on_time(pressure), 0.95);
+    EXPECT_LT(rig.on_time(level), 0.95);
 }
 
 TEST(Forwarding, ACommandsBoundFollowsAHopThatItsGatewayCannotSee) {

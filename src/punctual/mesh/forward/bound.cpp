@@ -57,29 +57,21 @@ std::optional<Duration> delay_bound(const Delay& delay, Theta theta, double q) {
     return chebyshev && chernoff ? std::min(chebyshev, chernoff) : std::max(chebyshev, chernoff);
 }
 
-double chance_over(const Delay& delay, Theta theta, Duration limit) {
-    const double lead = to_ms(limit) - delay.mean;
-    if (lead <= 0) return 1;
-    const double cantelli = delay.variance / (delay.variance + lead * lead);
-    const double chernoff = std::exp(theta.per_ms * (delay.tail_mean - to_ms(limit)));
-    return std::min(delay.drop + std::min(cantelli, chernoff), 1.0);
-}
-
 double verdict_q(double q, Duration pace) { return pace <= timing::telling_pace ? std::min(q, 0.5) : q; }
 
-ClassBounds::ClassBounds(const Delay& delay, Theta theta) {
-    std::ranges::transform(q_classes, bounds_.begin(),
-                           [&](double q) { return delay_bound(delay, theta, q).value_or(none); });
+ClassBounds::ClassBounds(const LateChances& chances) {
+    std::ranges::transform(q_classes, bounds_.begin(), [&](double q) { return chances.bound(q).value_or(none); });
 }
 
-void ClassBounds::tighten(const Delay& delay, Theta theta) {
-    std::ranges::transform(bounds_, ClassBounds(delay, theta).bounds_, bounds_.begin(), std::ranges::min);
+ClassBounds ClassBounds::plus(Duration base) const {
+    ClassBounds longer = *this;
+    for (Duration& bound : longer.bounds_) bound = std::min(bound + base, none);
+    return longer;
 }
 
 void DelaySamples::add(Duration delay, Theta theta, double weight) {
     const double ms = to_ms(delay);
     weight_ += weight;
-    delayed_ += delay > 0us ? weight : 0;
     sum_ += weight * ms;
     squares_ += weight * ms * ms;
     exponentials_ += weight * (ms == 0 ? 1 : std::exp(std::min(theta.per_ms * ms, largest_exponent)));
@@ -87,7 +79,6 @@ void DelaySamples::add(Duration delay, Theta theta, double weight) {
 
 DelaySamples& DelaySamples::operator+=(const DelaySamples& more) {
     weight_ += more.weight_;
-    delayed_ += more.delayed_;
     sum_ += more.sum_;
     squares_ += more.squares_;
     exponentials_ += more.exponentials_;
@@ -101,10 +92,6 @@ Delay DelaySamples::delay(Theta theta) const {
     return {static_cast<float>(mean), static_cast<float>(std::max(0.0, squares_ / weight_ - mean * mean)),
             static_cast<float>(std::log(exponentials_ / weight_) / theta.per_ms),
             static_cast<float>(drops_ / (weight_ + drops_))};
-}
-
-Delay DelaySamples::prompt() const {
-    return {.drop = weight_ == 0 ? 0 : static_cast<float>((delayed_ + drops_) / (weight_ + drops_))};
 }
 
 DelaySamples planned_hop(Duration first, Duration gap, double success, Theta theta) {

@@ -3,7 +3,7 @@
 #include <array>
 #include <optional>
 
-#include "punctual/mesh/frame/message.hpp"
+#include "punctual/mesh/forward/path_delay.hpp"
 
 // Bounds on a path's delay that hold for any distribution. They assume that its hops are independent, and that the
 // statistics are the true ones.
@@ -34,8 +34,6 @@ std::optional<Duration> chebyshev_bound(const Delay& delay, double q);
 std::optional<Duration> chernoff_bound(const Delay& delay, Theta theta, double q);
 /// The lesser of the two.
 std::optional<Duration> delay_bound(const Delay& delay, Theta theta, double q);
-/// The inverse of `delay_bound`: the most that the chance can be of a delay over `limit`, or of a drop.
-double chance_over(const Delay& delay, Theta theta, Duration limit);
 
 /// The probability at which a flow's bound must fit, for its verdict to be `fits`. A path is feasible too if the flow's
 /// own messages prove it, which a fast flow's do within a second or two. So that is held out only if half would be
@@ -45,7 +43,7 @@ double verdict_q(double q, Duration pace);
 /// Whether relays can bound its messages at its own q. No other flow is admitted, and its messages travel as spare.
 inline bool has_q_class(const FlowSpec& flow) { return miss_budget(flow.q) >= miss_budget(q_classes.back()); }
 
-/// A path's `delay_bound` for each of the `q_classes`.
+/// A path's bound for each of the `q_classes`.
 class ClassBounds {
 public:
     /// Stands for no bound. No message lives so long.
@@ -53,9 +51,9 @@ public:
 
     /// Of a path that does not work.
     ClassBounds() { bounds_.fill(none); }
-    ClassBounds(const Delay& delay, Theta theta);
-    /// Takes the bounds of another true account of the same path, where they are less.
-    void tighten(const Delay& delay, Theta theta);
+    explicit ClassBounds(const LateChances& chances);
+    /// Of the same path with so much more base.
+    [[nodiscard]] ClassBounds plus(Duration base) const;
     [[nodiscard]] Duration of(const Message& message) const { return bounds_.at(message.q_class); }
     [[nodiscard]] bool is_none() const { return bounds_.front() == none; }
 
@@ -72,12 +70,9 @@ public:
     [[nodiscard]] double weight() const { return weight_; }
     /// Zero without samples.
     [[nodiscard]] Delay delay(Theta theta) const;
-    /// The same with every message that was delayed at all counted as dropped, which is Boole's inequality.
-    [[nodiscard]] Delay prompt() const;
 
 private:
     double weight_ = 0;
-    double delayed_ = 0;
     double sum_ = 0;
     double squares_ = 0;
     double exponentials_ = 0;

@@ -3,18 +3,20 @@
 namespace punctual::mesh {
 namespace {
 
-/// A retry costs a reading about a cycle, and a path that fits has time for two or three.
-constexpr double theta_per_cycle = 2;
+/// A failure costs a reading a whole cycle, or less on the last hop and where a link has several slots.
+constexpr int steps_per_cycle = 4;
 /// Of a hop that has sent no news yet.
-constexpr double usual_success = 0.98;
+constexpr float usual_success = 0.98F;
 /// From a gateway's radio to two disks and the controller, until the gateway says otherwise.
-constexpr Delay usual_wired{.mean = 3.5F, .variance = 1, .tail_mean = 3.6F};
+constexpr PathDelay usual_wired{5ms};
 /// A slow sensor hears news with one heartbeat in four.
 constexpr Duration news_life = 20s;
-/// A reading that is held up for longer counts as dropped. One such delay would otherwise decide the hop's moments.
-constexpr int outlier_cycles = 4;
+/// Plans give their times in steps of ten ticks, so slots that lead to the same frame may seem that far apart.
+constexpr int rounded_ticks = 11;
 /// A new way's first failures are those of neighbours that have not yet switched.
 constexpr int settling_cycles = 30;
+/// Of the misses that a flow may have, its bound counts on this share. The rest is for the error of measured chances.
+constexpr double trusted_share = 0.8;
 /// A link that fails more than this is to blame for a bound that does not fit.
 constexpr double weak_success = 0.8;
 
@@ -30,45 +32,50 @@ double planned_success(const Link& link) {
 }  // namespace
 
 BoundsUp::BoundsUp(const SlotClock& clock, const HopGuard& guard, const WaysUp& ways, const Fitted::Upward& fitted)
-    : theta{static_cast<float>(theta_per_cycle / to_ms(clock.timing.cycle()))},
-      clock_(clock),
-      guard_(guard),
-      ways_(ways),
-      fitted_(fitted),
-      usual_hop_(planned_hop(brief_time_unit, clock.timing.cycle(), usual_success, theta).delay(theta)) {}
+    : clock_(clock), guard_(guard), ways_(ways), fitted_(fitted) {}
+
+Duration BoundsUp::step() const { return clock_.timing.cycle() / steps_per_cycle; }
 
 void BoundsUp::forget_tries() {
-    meter_ = {};
-    settled_at_ = planned_.empty() ? Instant::min() : never;
+    settled_at_ = hops_.empty() ? Instant::min() : never;
+    hops_.clear();
 }
 
 void BoundsUp::on_plan(bool is_whole) {
     const Timing& timing = clock_.timing;
-    planned_.clear();
+    const std::vector<Hop> before = std::exchange(hops_, {});
+    hops_.reserve(ways_.all().size());
     for (const WaysUp::Way& way : ways_.all()) {
         LinkState& link = *way.link;
         if (is_whole) link.news.excess = planned_beyond(link);
+        const auto old = std::ranges::find(before, link.plan.neighbour, &Hop::neighbour);
+        Hop& hop = hops_.emplace_back(old != before.end() ? *old : Hop{link.plan.neighbour});
         const PlannedDelays delays = planned_delays(link, timing);
-        DelaySamples samples;
-        for (const Duration delay : delays) samples.add(delay, theta);
-        auto& longest = planned_.emplace_back(samples.delay(theta)).longest;
-        for (std::size_t share = 0; share < longest.size(); ++share) {
-            const std::size_t last = (share + 1) * sampled_phases / longest.size() - 1;
-            longest.at(share) = delays.at(last) + timing.cycle() / sampled_phases;
+        for (std::size_t share = 0; share < hop.longest.size(); ++share) {
+            const std::size_t last = (share + 1) * sampled_phases / hop.longest.size() - 1;
+            hop.longest.at(share) = delays.at(last) + timing.cycle() / sampled_phases;
         }
-        if (planned_.size() > 1) continue;
         // A failed try costs a whole wait for the next relay's turn, unless another window comes before that.
         // Failures come in runs, so each further window helps less.
         const std::size_t chances = link.appointments.empty() ? std::max<std::size_t>(link.windows.size(), 1) : 1;
         const double in_time = 1 - (1 - planned_success(link.plan)) / std::sqrt(static_cast<double>(chances));
-        const DelaySamples prior = planned_hop({}, delays.back() - delays.front(), in_time, theta);
-        meter_.set_prior(prior, theta);
-        planned_hop_ = prior.delay(theta);
+        const Duration gap = std::min(delays.back() - delays.front(), steps_per_cycle * step());
+        hop.meter.set_plan({.gap = gap, .success = static_cast<float>(in_time)}, step());
     }
 }
 
+std::size_t BoundsUp::place_of(Address neighbour) const {
+    const auto found = std::ranges::find(hops_, neighbour, &Hop::neighbour);
+    return found != hops_.end() ? found - hops_.begin() : 0;
+}
+
 void BoundsUp::on_try(Instant now, const Slot& slot, Queued& item, bool delivered) {
-    if (delivered) measure(now, item, slot.arrival - item.planned_arrival);
+    const LinkState& link = *slot.link;
+    if (item.first_tried == broadcast) item.first_tried = link.plan.neighbour;
+    UnansweredTries& unanswered = hops_.at(place_of(link.plan.neighbour)).unanswered;
+    unanswered.on_try(slot.first_bit, delivered);
+    measure(now, item, slot.arrival - item.planned_arrival,
+            delivered ? 1 : unanswered.chance_arrived(link.news.repeats));
 }
 
 void BoundsUp::on_left_behind(Instant now, const Slot& slot, Queued& item) {
@@ -77,74 +84,82 @@ void BoundsUp::on_left_behind(Instant now, const Slot& slot, Queued& item) {
 
 void BoundsUp::on_expired(Instant now, const Queued& item) {
     // It would have taken at least this much longer, and a message with more time would still be waiting.
-    if (item.has_fitted() && !item.measured && item.planned_arrival != never)
-        add_sample(now, std::max(now - item.planned_arrival, 0us) + clock_.timing.cycle());
+    if (item.has_fitted() && item.planned_arrival != never)
+        add_sample(now, item, std::max(now - item.planned_arrival, 0us) + clock_.timing.cycle(), item.unmeasured);
 }
 
-void BoundsUp::measure(Instant now, Queued& item, Duration excess) {
-    // Every message that was tried counts. Otherwise a bound that is too high would keep away its own correction.
-    const bool counts = item.has_fitted() || item.tries > 0;
+void BoundsUp::on_pushed_out(Instant now) {
+    if (const WaysUp::Way* way = ways_.present(now)) hops_.at(place_of(way->link->plan.neighbour)).meter.add_drop(now);
+}
+
+void BoundsUp::measure(Instant now, Queued& item, Duration excess, float share) {
+    const float weight = share * item.unmeasured;
     // One that did not count at its first turn has since waited for room, which is no delay of the hop.
-    if (!std::exchange(item.measured, true) && counts) add_sample(now, excess);
+    item.unmeasured -= weight;
+    // Every message that was tried counts. Otherwise a bound that is too high would keep away its own correction.
+    if (item.has_fitted() || item.tries > 0) add_sample(now, item, excess, weight);
 }
 
-void BoundsUp::add_sample(Instant now, Duration excess) {
+void BoundsUp::add_sample(Instant now, const Queued& item, Duration excess, float weight) {
+    if (weight <= 0 || hops_.empty()) return;
     settled_at_ = std::min(settled_at_, now + settling_cycles * clock_.timing.cycle());
     if (now < settled_at_) return;
-    if (excess > outlier_cycles * clock_.timing.cycle()) return meter_.add_drop(now);
-    meter_.add(now, excess > clock_.timing.tick ? excess : 0us);
+    hops_[place_of(item.first_tried)].meter.add(now, excess - rounded_ticks * clock_.timing.tick, weight);
 }
 
-Delay BoundsUp::planned_beyond(const LinkState& link) const {
-    return std::max(link.plan.hops - 1, 0) * usual_hop_ + usual_wired;
+PathDelay BoundsUp::planned_beyond(const LinkState& link) const {
+    const PlannedHop usual{brief_time_unit, steps_per_cycle * step(), usual_success};
+    return std::max(link.plan.hops - 1, 0) * usual.delay(step()) + usual_wired;
 }
 
-Delay BoundsUp::excess(Instant now, const LinkState& link) const { return meter_.delay(now) + beyond(now, link); }
+PathDelay BoundsUp::excess(Instant now, const LinkState& link) const {
+    return hops_.at(place_of(link.plan.neighbour)).meter.delay(now) +
+           PathDelay{from_ms(hop_toll(now, guard_, link).mean)} +
+           (now < link.news_at + news_life ? link.news.excess : planned_beyond(link));
+}
+
+LateChances BoundsUp::late_chances(Instant now, const LinkState& link) const { return {excess(now, link), step()}; }
 
 ClassBounds BoundsUp::class_bounds(Instant now, const LinkState& link) const {
     if (!ways_.works(now, link)) return {};
-    const DelaySamples own = meter_.samples(now);
-    const Delay rest = beyond(now, link);
-    ClassBounds bounds(own.delay(theta) + rest, theta);
-    bounds.tighten(own.prompt() + rest, theta);
-    return bounds;
+    const Hop& hop = hops_.at(place_of(link.plan.neighbour));
+    const PathDelay path = excess(now, link);
+    if (std::exchange(hop.rates, path.rates) != path.rates) hop.bounds = ClassBounds({{.rates = path.rates}, step()});
+    return hop.bounds.plus(path.base);
 }
 
-Delay BoundsUp::beyond(Instant now, const LinkState& link) const {
-    return hop_toll(now, guard_, link) + (now < link.news_at + news_life ? link.news.excess : planned_beyond(link));
+PathDelay BoundsUp::news(Instant now, const WaysUp::Way& way) const {
+    return excess(now, *way.link) + PathDelay{std::max(way.planned - ways_.all().front().planned, 0us)};
 }
 
-Delay BoundsUp::planned_excess(const LinkState& link) const { return planned_hop_ + planned_beyond(link); }
-
-std::optional<Duration> BoundsUp::bound(const Planned& way, const Delay& excess, double q) const {
-    // The wait for a slot has no tail, so where little else varies, its longest is less than its variance would add.
-    return std::min(delay_bound(way.delay + excess, theta, q),
-                    delay_bound(Delay::fixed(way.longest.back()) + excess, theta, q));
-}
-
-double BoundsUp::chance_late(const Planned& way, const Delay& excess, Duration deadline) const {
-    double sum = 0;
-    for (const Duration planned : way.longest) sum += chance_over(excess, theta, deadline - planned);
-    return sum / static_cast<double>(way.longest.size());
-}
-
-Delay BoundsUp::news(Instant now, const WaysUp::Way& way) const {
-    return excess(now, *way.link) + Delay::fixed(std::max(way.planned - ways_.all().front().planned, 0us));
+std::optional<Duration> BoundsUp::bound(const Hop& hop, const LateChances& excess, double q) {
+    const auto is_enough = [&](Duration time) {
+        double sum = 0;
+        for (const Duration planned : hop.longest) sum += excess.over(time - planned);
+        return sum <= trusted_share * (1 - q) * static_cast<double>(hop.longest.size());
+    };
+    Duration enough = hop.longest.back() + excess.longest();
+    if (enough >= ClassBounds::none || !is_enough(enough)) return std::nullopt;
+    for (Duration too_short{}; enough - too_short > 100us;) {
+        const Duration middle = (too_short + enough) / 2;
+        (is_enough(middle) ? enough : too_short) = middle;
+    }
+    return enough;
 }
 
 PathReport BoundsUp::assess(Instant now, const WaysUp::Way& way, Duration wait, const FlowSpec& flow,
                             Duration pace) const {
     const LinkState& link = *way.link;
-    const Planned& planned = planned_.at(&way - ways_.all().data());
-    const Delay whole = excess(now, link) + Delay::fixed(wait);
-    PathReport report{.bound = bound(planned, whole, flow.q), .hops = link.plan.hops, .via = link.plan.neighbour};
-    const auto fits = [&](const std::optional<Duration>& bound) { return bound && *bound <= flow.deadline; };
-    if (!fits(report.bound) && chance_late(planned, whole, flow.deadline) <= 1 - flow.q) report.bound = flow.deadline;
+    const Hop& hop = hops_.at(place_of(link.plan.neighbour));
+    const LateChances chances(excess(now, link) + PathDelay{wait}, step());
+    PathReport report{.bound = bound(hop, chances, flow.q), .hops = link.plan.hops, .via = link.plan.neighbour};
+    const auto fits = [&](const std::optional<Duration>& time) { return time && *time <= flow.deadline; };
     if (fits(report.bound)) return report;
-    report.strict_verdict = !fits(bound(planned, planned_excess(link), flow.q)) ? Verdict::path_too_slow
-                            : ways_.success < weak_success                      ? Verdict::weak_link
-                                                                                : Verdict::busy_relay;
-    if (!fits(bound(planned, whole, verdict_q(std::min(flow.q, fitted_.hopeful_q), pace))))
+    const LateChances idle(hop.meter.planned() + planned_beyond(link), step());
+    report.strict_verdict = !fits(bound(hop, idle, flow.q)) ? Verdict::path_too_slow
+                            : ways_.success < weak_success  ? Verdict::weak_link
+                                                            : Verdict::busy_relay;
+    if (!fits(bound(hop, chances, verdict_q(std::min(flow.q, fitted_.hopeful_q), pace))))
         report.verdict = report.strict_verdict;
     return report;
 }

@@ -57,7 +57,7 @@ public:
         Objections objections;
         CommandRation ration;
         bool serving = false;
-        Delay wired;
+        PathDelay wired;
         Instant last_received = Instant::min();
         Instant check_at = never;
         int checks = 0;
@@ -441,11 +441,9 @@ void DataPlane::set_serving(Instant now, bool serving) {
 }
 
 void DataPlane::set_wired_time(const WiredTime& time) {
-    const auto deviation = static_cast<float>(to_ms(time.deviation));
-    Delay& wired = logic_->gateway->wired = Delay::fixed(time.mean + wire_time);
-    wired.variance = deviation * deviation;
-    // As for a normal delay: the gateway measures no more than its first two moments.
-    wired.tail_mean += logic_->sender.bounds_up().theta.per_ms * wired.variance / 2;
+    // The gateway measures no more than the first two moments.
+    logic_->gateway->wired =
+        PathDelay::normal(time.mean + wire_time, time.deviation, logic_->sender.bounds_up().step());
 }
 
 void DataPlane::report_ways_down(Instant now, bool withdraws) { logic_->report_ways_down(now, withdraws); }

@@ -21,9 +21,10 @@ struct Queued {
     Address from = broadcast;      ///< That, for one that starts here.
     std::uint8_t radio = waiting;  ///< The one that is sending it.
     std::uint8_t tries = 0;
-    Address fitted = broadcast;  ///< The neighbour whose bound last fitted it.
-    bool unfit = false;          ///< It has been counted as one that no bound fits.
-    bool measured = false;
+    Address fitted = broadcast;       ///< The neighbour whose bound last fitted it.
+    bool unfit = false;               ///< It has been counted as one that no bound fits.
+    Address first_tried = broadcast;  ///< The neighbour on whose hop its delay is measured.
+    float unmeasured = 1;  ///< The chance that it is still here only, and not also beyond a lost acknowledgement.
     std::uint8_t deliveries = 0;  ///< If any, it is only waiting to go again.
     Message message;
 

@@ -78,10 +78,10 @@ Slot WaysUp::appointment_slot(std::size_t index, SlotClock::Turn turn) const {
     LinkState& link = *ways_.front().link;
     const Appointment& appointment = link.plan.appointments[index];
     // The acknowledgement is loaded by the cycle, and a slot may end in the next.
-    const bool has_news =
-        !link.plan.gateway &&
-        (is_news_cycle(link.plan.neighbour, turn.cycle) ||
-         (appointment.start + appointment.length > cycle_ticks && is_news_cycle(link.plan.neighbour, turn.cycle + 1)));
+    const int every = link.plan.gateway ? cycles_per_gateway_news : cycles_per_long_ack;
+    const bool has_news = is_news_cycle(link.plan.neighbour, turn.cycle, every) ||
+                          (appointment.start + appointment.length > cycle_ticks &&
+                           is_news_cycle(link.plan.neighbour, turn.cycle + 1, every));
     return {.link = &link,
             .index = static_cast<std::uint8_t>(index),
             .appointed = true,

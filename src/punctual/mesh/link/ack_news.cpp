@@ -23,6 +23,12 @@ using WaitCode = LogCode<5, 3>;
 /// From 0.0002 to 1, in steps of 26%.
 using DropCode = LogCode<5, 3, 1280>;
 
+/// From 0.0001 to 4.8, in steps of 15%.
+using RateCode = LogCode<6, 5, 1280>;
+/// Shares up to 0.31, rounded down.
+constexpr std::size_t repeats_bits = 5;
+constexpr float repeats_unit = 0.01F;
+
 template <class Code>
 void put(auto& out, float value) {
     out.put(Code::encode(value), Code::bits);
@@ -49,6 +55,50 @@ Delay take_delay(BitReader& in) {
     return delay;
 }
 
+void put_path_delay(auto& out, const PathDelay& delay) {
+    put<TimeCode>(out, static_cast<float>(to_ms(delay.base)));
+    for (const float rate : delay.rates) put<RateCode>(out, rate);
+}
+
+PathDelay take_path_delay(BitReader& in) {
+    PathDelay delay{from_ms(take<TimeCode>(in))};
+    for (float& rate : delay.rates) rate = take<RateCode>(in);
+    return delay;
+}
+
+void put_repeats(auto& out, float share) {
+    out.put(std::min(static_cast<unsigned>(share / repeats_unit), (1U << repeats_bits) - 1), repeats_bits);
+}
+
+float take_repeats(BitReader& in) { return static_cast<float>(in.take<unsigned>(repeats_bits)) * repeats_unit; }
+
+/// Most ways have no backlog and shed nothing, and their news is then two bytes shorter.
+void put_way_up(auto& out, const WayUpNews& up) {
+    put_path_delay(out, up.excess);
+    put_repeats(out, up.repeats);
+    const bool is_full = up.queues.wait > 0us || up.level < last_rank || up.closed;
+    out.put_flag(is_full);
+    if (!is_full) return out.put_flag(up.crowded);
+    put<WaitCode>(out, static_cast<float>(to_ms(up.queues.wait)));
+    out.put(up.queues.first, traffic_class_bits);
+    const bool roomy = !up.crowded && up.level == last_rank;
+    out.put(up.closed ? closed_code : roomy ? roomy_code : up.level, flow_rank_bits);
+}
+
+WayUpNews take_way_up(BitReader& in) {
+    WayUpNews up{.excess = take_path_delay(in), .repeats = take_repeats(in)};
+    if (!in.take_flag()) {
+        up.crowded = in.take_flag();
+        return up;
+    }
+    up.queues = {from_ms(take<WaitCode>(in)), in.take<TrafficClass>(traffic_class_bits)};
+    const auto code = in.take<FlowRank>(flow_rank_bits);
+    up.level = std::min(code, last_rank);
+    up.closed = code == closed_code;
+    up.crowded = code <= last_rank;
+    return up;
+}
+
 }  // namespace
 
 Backlog Backlog::after(Duration time) const {
@@ -63,13 +113,7 @@ AckNews encode(const News& news) {
     out.put_flag(news.damaging);
     const bool is_way_up = std::holds_alternative<WayUpNews>(news.topic);
     out.put_flag(is_way_up);
-    std::visit(Overloaded{[&](const WayUpNews& up) {
-                              put_delay(out, up.excess);
-                              put<WaitCode>(out, static_cast<float>(to_ms(up.queues.wait)));
-                              out.put(up.queues.first, traffic_class_bits);
-                              const bool roomy = !up.crowded && up.level == last_rank;
-                              out.put(up.closed ? closed_code : roomy ? roomy_code : up.level, flow_rank_bits);
-                          },
+    std::visit(Overloaded{[&](const WayUpNews& up) { put_way_up(out, up); },
                           [&](const WayDownNews& down) {
                               out.put_flag(!down.is_whole);
                               if (down.is_whole) out.put_flag(true);
@@ -98,13 +142,7 @@ std::optional<News> decode_news(const AckNews& bytes) {
     BitReader in(view(bytes));
     News news{.damaging = in.take_flag()};
     if (in.take_flag()) {
-        auto& up = news.topic.emplace<WayUpNews>();
-        up.excess = take_delay(in);
-        up.queues = {from_ms(take<WaitCode>(in)), in.take<TrafficClass>(traffic_class_bits)};
-        const auto code = in.take<FlowRank>(flow_rank_bits);
-        up.level = std::min(code, last_rank);
-        up.closed = code == closed_code;
-        up.crowded = code <= last_rank;
+        news.topic = take_way_up(in);
     } else if (in.take_flag()) {
         auto& down = news.topic.emplace<WayDownNews>();
         down.flow = in.take<FlowId>(id_bits);

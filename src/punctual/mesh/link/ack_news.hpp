@@ -7,7 +7,7 @@
 #include "punctual/mesh/frame/objection.hpp"
 #include "punctual/mesh/link/hop_guard.hpp"
 
-// What a long acknowledgement tells its receiver. Delays are rounded to the nearest 7%: rounding up
+// What a long acknowledgement tells its receiver. Times are rounded to the nearest 7%, and rates to 15%: rounding up
 // would compound along a path.
 namespace punctual::mesh {
 
@@ -29,11 +29,12 @@ struct Backlog {
 
 /// From the acknowledging node to the controller.
 struct WayUpNews {
-    Delay excess;                ///< Over the plan's time.
+    PathDelay excess;            ///< Over the plan's time.
     Backlog queues;              ///< The present ones on the way.
     FlowRank level = last_rank;  ///< Flows of a higher rank are shed.
     bool closed = false;         ///< Its ways are all broken, or end at gateways that don't serve.
     bool crowded = false;        ///< Air is short on the way.
+    float repeats = 0;           ///< The share of the frames that the node accepts which it has had before.
 };
 
 /// From the acknowledging node to one valve.

@@ -18,6 +18,9 @@ constexpr double damaging_share = 1.5 / damage_memory;
 constexpr int wary_frames = 250;
 constexpr double quiet_frames_per_cycle = 0.25;
 constexpr int quiet_memory_cycles = 128;
+/// The share of repeats is then known to a fifth, where it is a tenth.
+constexpr float repeat_memory = 256;
+constexpr float least_repeat_memory = 16;
 /// A tag must not run out while a late host renews it.
 constexpr Duration renewal_gap = HopGuard::ack_life * 9 / 10;
 /// Long enough for a sender that has an appointment, or retries, to come again.
@@ -43,6 +46,8 @@ void Acknowledger::on_accepted(Instant now, std::size_t radio, Address sender, c
     }
     const bool after_a_gap = frame.lost_before > 0;
     damaged_share_ += ((after_a_gap ? 1 : 0) - damaged_share_) / damage_memory;
+    frames_remembered_ = std::clamp(frames_remembered_ + 1, least_repeat_memory, repeat_memory);
+    repeated_share_ += ((frame.is_repeat ? 1.0F : 0.0F) - repeated_share_) / frames_remembered_;
     accepted_.add(now, 1);
     // The gap shows that the refused frame was a neighbour's.
     const bool was_damaged = after_a_gap && now < refused_at_ + timing::notice;
@@ -119,14 +124,16 @@ void Acknowledger::load(Instant now, std::size_t radio) {
         state.due = state.refused_until;
     } else if (!busy && !has_room) {
         state.due = state.bare_until;
-    } else if (busy && !is_gateway_) {
+    } else if (busy) {
+        const int every = is_gateway_ ? cycles_per_gateway_news : cycles_per_long_ack;
         // The mapping rounds, so a wake-up at a cycle's start may find the cycle before.
         Cycle cycle = clock_.cycle_at(now + clock_.timing.tick);
-        has_room = is_news_cycle(self_, cycle);
-        for (++cycle; !has_room && !is_news_cycle(self_, cycle);) ++cycle;
-        state.due = clock_.start_of(cycle);
+        has_room = is_news_cycle(self_, cycle, every);
+        for (++cycle; !has_room && !is_news_cycle(self_, cycle, every);) ++cycle;
+        state.due = std::min(state.due, clock_.start_of(cycle));
     }
-    const Word word = ask_(now, radio);
+    Word word = ask_(now, radio);
+    if (auto* up = std::get_if<WayUpNews>(&word.topic)) up->repeats = repeated_share_;
     const bool was_long = std::exchange(state.is_long, has_room || word.urgent);
     state.gap = state.is_long ? gap : std::nullopt;
     if (state.is_long) {

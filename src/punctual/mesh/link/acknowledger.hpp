@@ -10,16 +10,16 @@
 
 namespace punctual::mesh {
 
-/// One cycle in `cycles_per_long_ack`, in which all of a device's senders leave room for its news.
-constexpr bool is_news_cycle(Address receiver, Cycle cycle) {
-    return (cycle + number(receiver)) % cycles_per_long_ack == 0;
+/// One cycle in `every`, in which all of a node's senders leave room for its news.
+constexpr bool is_news_cycle(Address receiver, Cycle cycle, int every = cycles_per_long_ack) {
+    return (cycle + number(receiver)) % every == 0;
 }
 
 /// Keeps each radio loaded with its acknowledgement.
 ///
 /// A long one has news, and its tag shows that this node is awake and has not restarted. It takes 0.5 ms more of the
-/// air. So a radio gives one only now and then. While its appointments are busy or flows are shed, a device gives them
-/// in its news cycles, and a gateway only when it must.
+/// air. So a radio gives one only now and then. While its appointments are busy or flows are shed, it gives them in
+/// its news cycles.
 class Acknowledger {
 public:
     struct Word {
@@ -77,7 +77,9 @@ private:
     FlowRank level_ = last_rank;
     Instant tells_level_until_ = Instant::min();
     double damaged_share_ = 0;
-    FadingRate accepted_;  ///< Frames, on all radios.
+    float repeated_share_ = 0;
+    float frames_remembered_ = 0;  ///< For that share.
+    FadingRate accepted_;          ///< Frames, on all radios.
     Instant refused_at_ = Instant::min();
     int wary_frames_left_ = 0;
     float power_dbm_ = 0;

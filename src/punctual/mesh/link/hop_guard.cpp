@@ -200,27 +200,28 @@ std::optional<HopGuard::Opened> HopGuard::open(const Reception& reception, DataF
     const std::int64_t step = data.only_asks_clock() ? 0 : latest - (latest - header.clock) % frame_clock_steps;
     if (!has_tag(cover_frame(frame, body, self_, step).bytes(), view(frame.body).last(tag_bytes))) return std::nullopt;
     if (data.only_asks_clock()) return Opened{};
-    const std::optional<int> lost = follow(reception, header.first);
-    if (!lost) return std::nullopt;
+    std::optional<Opened> opened = follow(reception, header.first);
+    if (!opened) return std::nullopt;
     // Should the sender's crystal be worse than its data sheet, a message still gains no time after the first bit.
     const Duration age = std::max(life_clock(reception.started_at) - step * frame_clock_unit, 0us);
     for (Message& message : data.list.messages) message.expires -= age;
-    return Opened{.lost_before = *lost, .number = number_of(frame), .lag = std::max(age - frame_clock_unit, 0us)};
+    opened->lag = std::max(age - frame_clock_unit, 0us);
+    return opened;
 }
 
-std::optional<int> HopGuard::follow(const Reception& reception, bool first) {
+std::optional<HopGuard::Opened> HopGuard::follow(const Reception& reception, bool first) {
     const Sender heard{reception.frame.source, number_of(reception.frame), reception.started_at};
     const auto place = std::ranges::lower_bound(senders_, heard.address, {}, &Sender::address);
     if (place == senders_.end() || place->address != heard.address) {
         senders_.insert(place, heard);
         std::erase_if(senders_, [&](const Sender& old) { return heard.accepted_at - old.accepted_at > sender_memory; });
-        return 0;
+        return Opened{.number = heard.number};
     }
     // The same number again is a retry after a lost acknowledgement, and may hold other messages.
     const int step = first ? 0 : static_cast<std::int8_t>(heard.number - place->number);
     if (step < 0 && heard.accepted_at - place->accepted_at <= acceptance_span) return std::nullopt;
-    *place = heard;
-    return std::max(step - 1, 0);
+    const bool is_repeat = std::exchange(*place, heard).number == heard.number;
+    return Opened{.lost_before = std::max(step - 1, 0), .number = heard.number, .is_repeat = is_repeat};
 }
 
 AckBody HopGuard::seal_ack(Instant now, const AckNews& news) const {

@@ -34,6 +34,7 @@ public:
         /// They were damaged after their checksum, or the acknowledgement was another's.
         int lost_before = 0;
         std::uint8_t number = 0;  ///< Of this frame.
+        bool is_repeat = false;   ///< Its sender has missed the acknowledgement of the last.
         /// What its messages have lost of their time, at most, because the sender's bound lags behind this clock.
         Duration lag{};
     };
@@ -112,8 +113,8 @@ private:
     [[nodiscard]] Duration drift_since(const Receiver& receiver, Instant now) const;
     [[nodiscard]] Duration least_clock(const Receiver& receiver, Instant now) const;
     [[nodiscard]] bool has_tag(ByteView covered, ByteView tag) const;
-    /// The frames that were lost before this one, or nothing if it is a replay.
-    std::optional<int> follow(const Reception& reception, bool first);
+    /// What the frame's number shows, or nothing if it is a replay.
+    std::optional<Opened> follow(const Reception& reception, bool first);
 
     Address self_;
     Origin origin_;

@@ -1,0 +1,82 @@
+#include "punctual/mesh/forward/path_delay.hpp"
+
+#include <algorithm>
+#include <numbers>
+#include <numeric>
+
+namespace punctual::mesh {
+namespace {
+
+/// A hundredth of what the highest q allows.
+constexpr double negligible_chance = (1 - q_classes.back()) / 100;
+
+}  // namespace
+
+PathDelay PathDelay::normal(Duration mean, Duration deviation, Duration step) {
+    if (deviation <= 0us) return {mean};
+    // A narrow spread is cheaper in the base than as setbacks of a whole step.
+    const Duration lead = std::min(3 * deviation, step);
+    return covering(mean + lead, step, [&](Duration time) {
+        return static_cast<float>(std::erfc(to_ms(lead + time) / to_ms(deviation) / std::numbers::sqrt2) / 2);
+    });
+}
+
+Duration PathDelay::mean(Duration step) const {
+    return base + scaled(step, std::transform_reduce(setback_steps.begin(), setback_steps.end(), rates.begin(), 0.0));
+}
+
+Duration PathDelay::deviation(Duration step) const {
+    const auto square = [](int steps, double rate) { return rate * steps * steps; };
+    return scaled(step, std::sqrt(std::transform_reduce(setback_steps.begin(), setback_steps.end(), rates.begin(), 0.0,
+                                                        std::plus(), square)));
+}
+
+PathDelay operator+(PathDelay first, const PathDelay& second) {
+    first.base += second.base;
+    std::ranges::transform(first.rates, second.rates, first.rates.begin(), std::plus());
+    return first;
+}
+
+PathDelay operator*(int hops, PathDelay delay) {
+    delay.base *= hops;
+    for (float& rate : delay.rates) rate *= static_cast<float>(hops);
+    return delay;
+}
+
+std::optional<Duration> chebyshev_bound(const PathDelay& delay, Duration step, double q) {
+    const double late = 1 - q - delay.rates.back();
+    if (late <= 0) return std::nullopt;
+    return delay.mean(step) + scaled(delay.deviation(step), std::sqrt((1 - late) / late));
+}
+
+// Panjer's recursion (ASTIN Bulletin, 1981) for the chance that the setbacks come to exactly so many steps.
+LateChances::LateChances(const PathDelay& delay, Duration step) : base_(delay.base), step_(step) {
+    const double dropped = -std::expm1(-static_cast<double>(delay.rates.back()));
+    std::array<double, most_steps + 1> exactly{std::exp(-std::reduce(delay.rates.begin(), delay.rates.end(), 0.0))};
+    double left = 1 - exactly[0];
+    over_[0] = static_cast<float>(left);
+    while (last_ < most_steps && left > dropped + negligible_chance) {
+        ++last_;
+        double sum = 0;
+        for (std::size_t index = 0; index < setback_steps.size(); ++index) {
+            const auto steps = static_cast<std::size_t>(setback_steps[index]);
+            if (steps <= last_) sum += static_cast<double>(steps) * delay.rates[index] * exactly[last_ - steps];
+        }
+        exactly[last_] = sum / static_cast<double>(last_);
+        left -= exactly[last_];
+        over_[last_] = static_cast<float>(left);
+    }
+}
+
+double LateChances::over(Duration limit) const {
+    return limit < base_ ? 1 : over_[std::min(static_cast<std::size_t>((limit - base_) / step_), last_)];
+}
+
+std::optional<Duration> LateChances::bound(double q) const {
+    for (std::size_t steps = 0; steps <= last_; ++steps) {
+        if (over_[steps] <= 1 - q) return base_ + static_cast<int>(steps) * step_;
+    }
+    return std::nullopt;
+}
+
+}  // namespace punctual::mesh
