@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "controller/bench.hpp"
-#include "support/known_issue.hpp"
 
 namespace punctual::controller_test::path_proof_test {
 namespace {
@@ -77,13 +76,10 @@ TEST_P(PathProofs, OneThatWasEarnedUnderAFittingBoundHoldsOnTheSamePath) {
     EXPECT_THAT(seat.marks(pressure), IsEmpty());
 }
 
-TEST_P(PathProofs, ASecondMissEndsAProofOnANewPath) {
+TEST_P(PathProofs, AProofEndsWithItsPath) {
     const Seat& seat = add({pressure});
     readings(100, fitting);
-    readings(1, longer, 200ms);
-    readings(10, longer);
-    EXPECT_THAT(seat.marks(pressure), IsEmpty());
-    readings(1, longer, 200ms);
+    heartbeats(1, longer);
     ASSERT_EQ(seat.marks(pressure).size(), 1);
     EXPECT_EQ(seat.marks(pressure).front().cause, Cause::path_too_slow);
     readings(19, longer);
@@ -92,33 +88,28 @@ TEST_P(PathProofs, ASecondMissEndsAProofOnANewPath) {
     EXPECT_EQ(seat.state(pressure), FlowState::admitted);
 }
 
-TEST_P(PathProofs, TwoMissesEndNoProofOnceThatPathIsProved) {
+TEST_P(PathProofs, ANewPathWhoseBoundFitsNeedsNone) {
     const Seat& seat = add({pressure});
-    readings(100, fitting);
-    readings(20, longer);
-    repeat(2, 0s, [&](int) {
-        readings(1, longer, 200ms);
-        readings(10, longer);
-    });
+    readings(100, doubtful);
+    readings(5, {.bound = 110ms, .hops = 4, .via = level_device});
     EXPECT_THAT(seat.marks(pressure), IsEmpty());
 }
 
-TEST_P(PathProofs, AReadingThatWasLostOnTheFormerPathEndsNoProof) {
+TEST_P(PathProofs, ASensorThatComesBackFromADetourHasItsProofAgain) {
+    const Seat& seat = add({pressure});
+    readings(100, doubtful);
+    readings(2, {.bound = 110ms, .hops = 4, .via = level_device});
+    readings(5, doubtful);
+    EXPECT_THAT(seat.marks(pressure), IsEmpty());
+}
+
+TEST_P(PathProofs, AReadingThatWasLostOnTheFormerPathCostsTheNewOneNothing) {
     const Seat& seat = add({pressure});
     readings(100, fitting);
     sample(pressure, std::nullopt);
     heartbeats(GetParam(), longer);
-    readings(10, longer);
-    readings(1, longer, 200ms);
-    readings(2, longer);
+    readings(21, longer);
     EXPECT_EQ(seat.state(pressure), FlowState::admitted);
-}
-
-TEST_P(PathProofs, KnownIssueAProofFollowsItsSensorToANewPathUntilTheSecondMiss) {
-    const Seat& seat = add({pressure});
-    readings(100, fitting);
-    heartbeats(3, longer);
-    expect_known_issue(seat.state(pressure), {.right = FlowState::degraded, .at_worst = FlowState::admitted});
 }
 
 TEST_P(PathProofs, MissesThatMarkTheSensorEndItsProof) {
@@ -150,16 +141,12 @@ TEST_P(PathProofs, ASuccessorInheritsAProof) {
     EXPECT_EQ(successor.state(pressure), FlowState::admitted);
 }
 
-TEST_P(PathProofs, ASecondMissEndsAnInheritedProof) {
+TEST_P(PathProofs, ASuccessorInheritsNoneOfAnotherPath) {
     Seat& first = add({pressure});
     readings(100, fitting);
     const Seat& successor = restart(first);
-    repeat(2, 0s, [&](int) {
-        readings(8, doubtful);
-        readings(1, doubtful, 200ms);
-    });
-    readings(15, doubtful);
-    EXPECT_EQ(successor.state(pressure), FlowState::degraded);
+    readings(15, longer);
+    EXPECT_NE(successor.state(pressure), FlowState::admitted);
 }
 
 TEST_P(PathProofs, ASuccessorInheritsNoneOfALongerDeadline) {

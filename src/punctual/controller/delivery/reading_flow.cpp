@@ -348,7 +348,7 @@ void ReadingFlow::hand_over(const Arrival& arrival) {
     first_unmet_ = {arrival.serial + 1, arrival.sent_after + pace().present(),
                     keeps_period ? arrival.sent_after + spec().period : never};
     count_on_time(arrival.sent_after, delay);
-    proof_.on_time();
+    proof_.on_time(arrival.serial);
     if (admission().admitted()) silence().add_on_time(likely, spec());
     const bool promised = sent.latest >= admission().admitted_from() && sent.earliest <= admission().admitted_until();
     queued_.on_handed_over(arrival.serial, promised);

@@ -2,55 +2,70 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace punctual::control {
 
 void PathProof::set_terms(const FlowSpec& spec, bool admitted) {
     const std::int64_t needed = std::llround(1 / (1 - spec.q));
-    if (!admitted && (spec.deadline < deadline_ || needed > needed_)) clear();
+    if (spec.deadline < deadline_ || needed > needed_) {
+        former_ = {};
+        if (!admitted) present_ = {present_.path};
+    }
     deadline_ = spec.deadline;
     needed_ = needed;
-    set_count(readings_);
+    set(present_, present_.readings);
 }
 
 void PathProof::on_report(const PathReport& report, Serial next_serial) {
-    const std::pair path(report.via, report.hops);
-    if (std::exchange(path_, path).value_or(path) != path) probation_ = {.from = next_serial, .readings_left = needed_};
+    const Path path{report.via, report.hops};
+    if (present_.path == path) return;
+    if (present_.path) {
+        std::swap(present_, former_);
+        if (present_.path != path) present_ = {path};
+        present_from_ = next_serial;
+        return;
+    }
+    present_.path = path;
+    // It was inherited.
+    if (former_.path == path) set(present_, std::max(present_.readings, std::exchange(former_, {}).readings));
 }
 
-void PathProof::on_time() {
-    set_count(readings_ + 1);
-    probation_.readings_left = std::max<std::int64_t>(probation_.readings_left - 1, 0);
+void PathProof::on_time(Serial serial) {
+    Count& count = count_of(serial);
+    set(count, count.readings + 1);
 }
 
 void PathProof::missed(std::int64_t readings, Serial last) {
-    if (probation_.readings_left > 0 && last >= probation_.from) {
-        probation_.misses += std::min(static_cast<Serial>(readings), last - probation_.from + 1);
-        if (probation_.misses > 1) return clear();
-    }
-    readings_ = readings > readings_ / needed_ ? 0 : readings_ - readings * needed_;
+    const auto charge = [&](Count& count, std::int64_t misses) {
+        count.readings = misses > count.readings / needed_ ? 0 : count.readings - misses * needed_;
+    };
+    const Serial on_present = last >= present_from_ ? last - present_from_ + 1 : 0;
+    const auto here = static_cast<std::int64_t>(std::min(static_cast<Serial>(readings), on_present));
+    charge(present_, here);
+    // Before the first report, a miss may have been on the path of an inherited count.
+    charge(former_, present_.path ? readings - here : readings);
+    former_.holds = former_.readings >= needed_;
 }
 
-SavedProof PathProof::saved() const {
-    return {deadline_, static_cast<std::uint32_t>(std::max(readings_, holds_ ? needed_ : 0))};
+std::optional<SavedProof> PathProof::saved() const {
+    const Count& count = present_.path ? present_ : former_;
+    if (!count.path) return std::nullopt;
+    return SavedProof{deadline_, static_cast<std::uint32_t>(std::max(count.readings, count.holds ? needed_ : 0)),
+                      count.path->via, count.path->hops};
 }
 
 void PathProof::inherit(const SavedProof& saved) {
-    if (holds_ || saved.deadline > deadline_ || saved.readings <= readings_) return;
-    set_count(saved.readings);
-    probation_ = {.readings_left = needed_};
+    const Path path{saved.via, saved.hops};
+    Count& count = present_.path == path ? present_ : former_;
+    if (count.path != path) count = {path};
+    if (!count.holds && saved.deadline <= deadline_ && saved.readings > count.readings) set(count, saved.readings);
 }
 
-void PathProof::clear() {
-    readings_ = 0;
-    probation_ = {};
-    holds_ = false;
-}
-
-void PathProof::set_count(std::int64_t readings) {
+void PathProof::set(Count& count, std::int64_t readings) const {
     // The count keeps enough in hand to pay for one miss, but a long calm must not pay for a path that is bad now.
-    readings_ = std::min(readings, 2 * needed_);
-    holds_ = holds_ || readings_ >= needed_;
+    count.readings = std::min(readings, 2 * needed_);
+    count.holds = count.holds || count.readings >= needed_;
 }
 
 }  // namespace punctual::control

@@ -128,7 +128,7 @@ std::optional<PathReport> Source::assess(Instant now) {
     const Verdict before = std::exchange(verdict_, forecast_.follow(now, path_->verdict));
     if (now < over_rate_until_) verdict_ = Verdict::over_rate;
     path_->verdict = verdict_;
-    path_->strict_verdict = bound_reports_.follow(now, *path_);
+    bound_reports_.follow(now, *path_);
     review_bound(now);
     review_tenure(now);
     review_starvation(now, offered);
@@ -140,7 +140,8 @@ void Source::review_bound(Instant now) {
     // The controller does not go by a fast flow's bound, and heartbeats tell it of a flow that has been given up.
     if (gap_ <= timing::telling_pace || verdict_ != Verdict::fits) return;
     if (bound_reports_.is_urgent(now)) reporter_.hurry_and_repeat(now, 1);
-    if (grant_.state != FlowState::admitted && now >= bound_reports_.repeat_due()) reporter_.report_from(now);
+    if (bound_reports_.has_settled(now) || (grant_.state != FlowState::admitted && now >= bound_reports_.repeat_due()))
+        reporter_.report_from(now);
 }
 
 void Source::report(Instant now, const std::optional<PathReport>& path) {
