@@ -28,7 +28,7 @@ constexpr int failures_to_leave = 2 * failures_to_break;
 constexpr int ticks_to_pass_on = 20;
 /// More commands than this share frames on their way on.
 constexpr int most_frames_onward = 3;
-/// After a failed try. With none, dead valves cost a sound one behind the same relays its promise.
+/// After a try on a broken link. With none, dead valves cost a sound one behind the same relays its promise.
 constexpr int spare_pause_cycles = 2;
 
 /// From a try that fails to the next, on average.
@@ -193,7 +193,7 @@ Instant Downward::latest_start(const Message& command, const Delay& delay) const
     return bound ? command.expires - *bound : Instant::min();
 }
 
-Downward::Heading Downward::heading(Instant now, const Queued& item, Instant from) const {
+Heading Downward::heading(Instant now, const Queued& item, Instant from) const {
     const Message& message = item.message;
     const Route* route = find(message.flow);
     if (route == nullptr) return {};
@@ -209,95 +209,26 @@ Downward::Heading Downward::heading(Instant now, const Queued& item, Instant fro
 }
 
 Few<Slot, most_radios> Downward::choose(Instant now, RadiosFree free) {
-    /// The most important and urgent command that waits for a link, and all that do.
-    struct Load {
-        Heading heading;
-        const Queued* first = nullptr;
-        std::size_t bits = 0;
-        int count = 0;
-
-        [[nodiscard]] auto importance() const {
-            return std::tuple(first->message.is_spare(), heading.latest == Instant::min(), class_of(first->rank));
-        }
-    };
-    Few<Slot, most_radios> slots;
     const Instant from = std::ranges::min(free);
-    if (from == never) return slots;
-    boost::container::small_vector<Load, 16> loads;
+    if (from == never) return {};
+    boost::container::small_vector<WaitingCommand, 16> commands;
     for (Queued& item : queue_.items()) {
         if (!item.waits(Direction::down)) continue;
-        const Load own{heading(now, item, from), &item};
-        const bool fits = own.heading.latest != Instant::min();
-        if (fits) item.fitted = own.heading.link->plan.neighbour;
-        if (!fits && !item.message.is_spare()) queue_.count_unfit(item);
-        if (own.heading.link == nullptr) continue;
-        if (!fits) end_wait(*own.heading.link, item, now);
-        auto load = std::ranges::find(loads, own.heading.link, [](const Load& held) { return held.heading.link; });
-        if (load == loads.end()) load = loads.insert(load, own);
-        if (std::pair(own.importance(), own.heading.latest) < std::pair(load->importance(), load->heading.latest))
-            *load = {own.heading, &item, load->bits, load->count};
-        load->bits += fits ? item.bits : 0;
-        load->count += fits ? 1 : 0;
-    }
-
-    const auto ticks = [&](Duration time) { return to_ms(time) / to_ms(clock_.timing.tick); };
-    struct Candidate {
-        std::tuple<bool, bool, std::uint8_t> importance;
-        double cost = 0;
-        Slot slot;
-        std::size_t bits = 0;  ///< Of its first command.
-    };
-    boost::container::small_vector<Candidate, 32> candidates;
-    for (const Load& load : loads) {
-        LinkState& link = *load.heading.link;
-        const Queued& first = *load.first;
-        const bool fits = load.heading.latest != Instant::min();
-        const double slack = ticks((fits ? load.heading.latest : first.message.expires) - now);
-        const double in_hand = first.from == broadcast ? fitted_.slack_in_hand : fitted_.relay_slack_in_hand;
-        // Behind a queue, a short frame would leave the rest for a later window each time.
-        const bool has_waited = first.arrived < now - clock_.timing.cycle() / 5;
+        const Heading to = heading(now, item, from);
+        if (to.fits()) item.fitted = to.link->plan.neighbour;
+        if (!to.fits() && !item.message.is_spare()) queue_.count_unfit(item);
+        if (to.link == nullptr) continue;
+        if (!to.fits()) end_wait(*to.link, item, now);
         // Commands for a dead valve would take the air of all the others.
-        Instant link_open = is_dead(now, link, clock_.timing) ? link.retry_at() : now;
-        if (first.message.is_spare()) link_open = std::max(link_open, open_to_spare(link));
-        for (std::size_t index = 0; index < link.windows.size(); ++index) {
-            const Instant radio_free = free[link.plan.windows[index].radio];
-            if (radio_free == never) continue;
-            Slot slot = window_slot(clock_, link, index, std::max(radio_free, link_open));
-            if (fits && !slot.holds(has_waited ? load.bits : first.bits)) slot = preempting(slot);
-            if (!slot.holds(first.bits) || slot.first_bit > (fits ? load.heading.latest : first.message.expires))
-                continue;
-            const double chance =
-                link.window_chance(now, index) * (slot.first_bit < link.busy_until ? fitted_.chance_while_busy : 1);
-            const double cost = ticks(slot.first_bit - now) + fitted_.cost_of_a_failure / chance +
-                                fitted_.cost_of_slack * slack - fitted_.gain_of_company * load.count +
-                                (slot.preempts ? fitted_.cost_of_preempting * std::max(slack - in_hand, 0.0) : 0) +
-                                fitted_.random_window_cost * random_.uniform();
-            candidates.push_back({load.importance(), cost, slot, first.bits});
-        }
+        const Instant opens = is_dead(now, *to.link, clock_.timing) ? to.link->retry_at() : now;
+        commands.push_back({to, &item, item.message.is_spare() ? std::max(opens, open_to_spare(*to.link)) : opens});
     }
-    std::ranges::sort(candidates, {}, [](const Candidate& one) { return std::pair(one.importance, one.cost); });
-    const Timing& timing = clock_.timing;
-    for (Candidate& candidate : candidates) {
-        Slot& slot = candidate.slot;
-        if (std::ranges::count(slots, slot.link, &Slot::link) > 0) continue;
-        const auto taken = std::ranges::find(slots, slot.radio, &Slot::radio);
-        if (taken == slots.end()) {
-            slots.push_back(slot);
-            continue;
-        }
-        // A lesser frame goes first if it is over in time. The other is booked again after it.
-        const Duration room =
-            taken->first_bit - slot.first_bit - timing.interframe + timing.window_length() + timing.turn;
-        slot.body_bytes =
-            std::min(slot.body_bytes, timing.body_bytes_in(static_cast<Tick>(std::max(room, 0us) / timing.tick)));
-        if (slot.holds(candidate.bits)) *taken = slot;
-    }
-    return slots;
+    return choose_command_slots(now, {commands.data(), commands.size()}, free, clock_, fitted_, random_);
 }
 
 void Downward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& parcels, const HopWatch& watch) {
     enum class Tier : std::uint8_t { fitting, unfit, spare };
-    boost::container::small_vector<std::tuple<Tier, std::uint8_t, Queued*>, 16> order;
+    boost::container::small_vector<std::tuple<Tier, std::uint8_t, Instant, Queued*>, 16> order;
     for (Queued& item : queue_.items()) {
         if (!item.waits(Direction::down) || item.message.expires < slot.first_bit) continue;
         const Heading to = heading(now, item, slot.first_bit);
@@ -306,11 +237,11 @@ void Downward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& 
                           : to.latest >= slot.first_bit ? Tier::fitting
                                                         : Tier::unfit;
         if (tier == Tier::unfit) queue_.count_unfit(item);
-        order.emplace_back(tier, class_of(item.rank), &item);
+        order.emplace_back(tier, class_of(item.rank), to.latest, &item);
     }
     std::ranges::sort(order);
     bool has_parcels = false;
-    for (const auto& [tier, priority, item] : order) {
+    for (const auto& [tier, priority, latest, item] : order) {
         if (tier != Tier::fitting && !std::exchange(has_parcels, true)) {
             parcels.pack(slot, packer);
             packer.limit(slot.link->windows[slot.index].clear_bytes);
@@ -370,7 +301,7 @@ void Downward::measure(Instant now, LinkState& link, const Queued& item, std::op
 void Downward::on_try(Instant now, const Slot& slot, bool delivered) {
     LinkState& link = *slot.link;
     if (!delivered) {
-        spare_pauses_[link.plan.neighbour] = now + spare_pause_cycles * clock_.timing.cycle();
+        if (link.is_broken()) spare_pauses_[link.plan.neighbour] = now + spare_pause_cycles * clock_.timing.cycle();
         return;
     }
     const Timing& timing = clock_.timing;

@@ -5,17 +5,18 @@
 
 #include "punctual/core/evidence.hpp"
 #include "punctual/core/random.hpp"
+#include "punctual/mesh/forward/command_slots.hpp"
 #include "punctual/mesh/forward/parcel_queue.hpp"
 #include "punctual/mesh/link/hop_watch.hpp"
 #include "punctual/mesh/plan/fitted.hpp"
 
 namespace punctual::mesh {
 
-/// Picks the next hop and the window for each command, and what goes in each frame.
+/// Picks the next hop for each command, and what goes in each frame.
 ///
 /// A promised command takes the planned way, or the detour, only if that one's bound fits its time left. It may then
 /// preempt appointments. Each try asks anew. One that neither fits is counted, and has only clear windows that no other
-/// command wants.
+/// command needs.
 ///
 /// So a way has two delays. Commands are forwarded by that of commands which keep their place. A valve's verdict goes
 /// by the *whole* delay, which has the waits of those that went last too. To forward by that would make the next ones
@@ -75,11 +76,6 @@ private:
     struct WholeNews {
         Delay delay;
         Instant at;
-    };
-    /// Where a command would go if it went at once.
-    struct Heading {
-        LinkState* link = nullptr;
-        Instant latest = Instant::min();  ///< The last first bit with which its bound fits.
     };
 
     [[nodiscard]] const Route* find(FlowId flow) const;

@@ -207,15 +207,15 @@ struct Fitted {
         /// The chance that a neighbour listens while it should be passing commands on.
         double chance_while_busy = 0.3;
         double cost_of_a_failure = 35;  ///< For each expected failure: the time until its retry.
-        double cost_of_slack = 0.1;     ///< For each tick, so that the more urgent of two links goes first.
-        double gain_of_company = 5;     ///< For each command that goes along.
-        /// For each tick of slack. Preempting spoils a whole frame of readings, so a command rather spends this share
-        /// of what its bound leaves it on waiting for a clear window. Less keeps more for retries, and costs a full
-        /// gateway readings.
-        double cost_of_preempting = 0.8;
-        /// What a command keeps back for another link's frame or a failure. Without it, a full gateway loses twice the
-        /// commands.
-        double slack_in_hand = cycle_ticks / 4.0;
+        double cost_of_leaving = 80;    ///< For the share of a link's commands that a window has no room for.
+        /// Preempting spoils a whole frame of readings. So does a wait that leaves a command just its slack in hand.
+        double cost_of_preempting = 300;
+        /// For each so many ticks of waiting, a command is e times as likely to miss.
+        double ticks_of_risk = 50;
+        /// How many easy commands one that has just its slack in hand counts for, when links compete for a radio.
+        double weight_of_risk = 3;
+        /// What a command keeps back for a failure. More costs a full gateway readings, and less costs it commands.
+        double slack_in_hand = 30;
         /// A relay's appointments are less full than a gateway's, and later hops may have no clear window at all.
         double relay_slack_in_hand = cycle_ticks * 0.6;
         double random_window_cost = 3;  ///< At random, so that senders that have collided part.

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <span>
+
+#include "punctual/core/random.hpp"
+#include "punctual/mesh/access/slot.hpp"
+#include "punctual/mesh/forward/queue.hpp"
+#include "punctual/mesh/plan/fitted.hpp"
+
+// When a node sends its commands. `Downward` has chosen where each goes, and knows how long its bound lets it wait.
+namespace punctual::mesh {
+
+/// Where a command would go if it went at once.
+struct Heading {
+    LinkState* link = nullptr;
+    Instant latest = Instant::min();  ///< The last first bit with which its bound fits.
+
+    [[nodiscard]] bool fits() const { return latest != Instant::min(); }
+};
+
+struct WaitingCommand {
+    Heading heading;
+    const Queued* item = nullptr;
+    Instant link_opens;  ///< The link takes no such command before then.
+};
+
+/// Shares the coming windows out among the links that have commands, and returns each radio's first.
+///
+/// A command waits for a clear window while its bound leaves it time for that and a retry, and preempts an appointment
+/// only after that. One that no bound fits has only clear windows that the others leave.
+Few<Slot, most_radios> choose_command_slots(Instant now, std::span<const WaitingCommand> commands, RadiosFree free,
+                                            const SlotClock& clock, const Fitted::Downward& fitted, Random& random);
+
+}  // namespace punctual::mesh
