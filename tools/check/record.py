@@ -39,21 +39,23 @@ class Diary:
         for file in files:
             gained: dict[str, int] = {}
             asked: dict[str, int] = {}
+            since_asking: dict[str, list[str]] = defaultdict(list)
             # A kill may have cut the last line short.
             for line in file.read_text().split("\n")[:-1]:
                 kind, time, flow, *fields = line.split("\t")
                 self.lines[kind, flow].append((int(time), fields))
                 if kind == "charge" and fields == ["gained"]:
                     gained[flow] = int(time)
-                    # Commands that follow a `take_over` wait for its votes.
-                    since = asked.pop(flow, -TAKE_OVER_LAPSES)
-                    if int(time) < since + TAKE_OVER_LAPSES:
-                        self.reigns[flow].update((payload, int(time)) for sent, (payload,) in self.of("command", flow)
-                                                 if sent >= since)
+                    # Commands that follow a `take_over` wait for its votes, unless they still have an old term.
+                    if int(time) < asked.pop(flow, -TAKE_OVER_LAPSES) + TAKE_OVER_LAPSES:
+                        self.reigns[flow].update(dict.fromkeys(since_asking[flow], int(time)))
                 elif kind == "take_over":
-                    asked[flow] = int(time)
+                    asked[flow], since_asking[flow] = int(time), []
+                elif kind == "charge":
+                    since_asking[flow] = []
                 elif kind == "command":
                     self.reigns[flow][fields[0]] = gained.get(flow, 0)
+                    since_asking[flow].append(fields[0])
 
     def of(self, kind: str, flow: str) -> list[Line]:
         return self.lines.get((kind, flow), [])
