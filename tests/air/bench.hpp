@@ -79,8 +79,8 @@ public:
         std::vector<Told<WindowFailure>> failures;
     };
 
-    explicit Bench(const Plant& plant, const AirOptions& options = {})
-        : air(plant, options, *this), hosts(plant.positions.size()) {
+    explicit Bench(const Site& site, const AirOptions& options = {})
+        : air(site, options, *this), hosts(site.devices().size()) {
         for (std::size_t device = 0; device < hosts.size(); ++device) radio(device).listen(11);
         run_to(0us);
     }

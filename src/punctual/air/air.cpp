@@ -6,10 +6,12 @@
 namespace punctual {
 namespace {
 
-std::vector<DriftingClock> make_clocks(const Plant& plant, const AirOptions& options) {
+std::vector<DriftingClock> make_clocks(const Site& site, const AirOptions& options) {
     std::vector<DriftingClock> clocks;
-    for (const DeviceEntry& device : plant.directory.devices) {
-        clocks.emplace_back(options.seed, device.name, plant.radio.hardware.clock_ppm, options.clock_start);
+    for (const Site::Device& device : site.devices()) {
+        const Site::Area& area = site.areas()[device.area];
+        clocks.emplace_back(area.own_seed(options.seed), device.name, area.radio.hardware.clock_ppm,
+                            options.clock_start);
     }
     return clocks;
 }
@@ -18,16 +20,16 @@ std::vector<DriftingClock> make_clocks(const Plant& plant, const AirOptions& opt
 
 class Air::Model {
 public:
-    Model(const Plant& plant, const AirOptions& options, AirListener& listener)
-        : clocks(make_clocks(plant, options)), ether(plant, options, listener), traffic(plant, clocks, ether) {}
+    Model(const Site& site, const AirOptions& options, AirListener& listener)
+        : clocks(make_clocks(site, options)), ether(site, options, listener), traffic(site, clocks, ether) {}
 
     std::vector<DriftingClock> clocks;
     Ether ether;
     Traffic traffic;
 };
 
-Air::Air(const Plant& plant, const AirOptions& options, AirListener& listener)
-    : model_(std::make_unique<Model>(plant, options, listener)) {}
+Air::Air(const Site& site, const AirOptions& options, AirListener& listener)
+    : model_(std::make_unique<Model>(site, options, listener)) {}
 
 Air::~Air() = default;
 
@@ -70,7 +72,7 @@ bool Air::step(TrueTime limit) {
     return false;
 }
 
-void Air::schedule(const Event& event) { model_->ether.medium.schedule(event); }
+void Air::schedule(const Event& event, std::size_t area) { model_->ether.medium.schedule(event, area); }
 
 void Air::set_power(std::size_t device, bool on) {
     const RadioId first = model_->ether.layout.first_radio(device);
@@ -81,6 +83,6 @@ void Air::set_power(std::size_t device, bool on) {
 
 void Air::set_paused(std::size_t device, bool paused) { model_->ether.hosts.set_paused(device, paused, now()); }
 
-const AirCounters& Air::counters() const { return model_->ether.counters; }
+const AirCounters& Air::counters(std::size_t area) const { return model_->ether.areas.at(area).counters; }
 
 }  // namespace punctual

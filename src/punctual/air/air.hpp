@@ -4,12 +4,14 @@
 
 #include "punctual/air/counters.hpp"
 #include "punctual/air/drifting_clock.hpp"
+#include "punctual/air/site.hpp"
 #include "punctual/plant/scenario.hpp"
 #include "punctual/radio/radio.hpp"
 
 namespace punctual {
 
-/// `device` is a place in `Directory::devices`; `radio` counts that device's radios from 0.
+/// `device` is a place in `Site::devices`, and so for a plant alone in its `Directory::devices`.
+/// `radio` counts that device's radios from 0.
 struct RadioPlace {
     std::size_t device = 0;
     std::size_t radio = 0;
@@ -37,8 +39,8 @@ struct AirOptions {
     bool locks_on_sinr = false;
 };
 
-/// Every radio of a plant and the air between them. It has no clock of its own: a driver moves its time.
-/// The same plant, options and calls always give the same events.
+/// Every radio of a site and the air between them. It has no clock of its own: a driver moves its time.
+/// The same site, options and calls always give the same events.
 ///
 ///     air.advance_to(now);                   // before anything that may command a radio
 ///     air.radio({device, 0}).transmit(...);  // takes effect at air.now()
@@ -46,7 +48,7 @@ struct AirOptions {
 class Air {
 public:
     /// Every device starts with power, and deaf. Throws BadInput if a trace that the plant names is bad.
-    Air(const Plant& plant, const AirOptions& options, AirListener& listener);
+    Air(const Site& site, const AirOptions& options, AirListener& listener);
     ~Air();
     Air(const Air&) = delete;
     Air& operator=(const Air&) = delete;
@@ -55,7 +57,7 @@ public:
     /// Valid for as long as the Air. Without power it ignores commands. A command that breaks the contract
     /// in radio.hpp, such as a second `transmit` or a channel that the plant lacks, throws std::logic_error.
     [[nodiscard]] Radio& radio(RadioPlace place);
-    /// `DriftingClock(options.seed, name, hardware.clock_ppm, options.clock_start)`. It runs on without power.
+    /// `DriftingClock(area.own_seed(options.seed), name, clock_ppm, options.clock_start)`. It runs on without power.
     [[nodiscard]] const DriftingClock& clock(std::size_t device) const;
 
     [[nodiscard]] TrueTime now() const;
@@ -71,15 +73,17 @@ public:
     bool step(TrueTime limit);
 
     /// Makes an interference, obstruct or loss event start and end at its times. Other kinds are ignored:
-    /// pass every event of the scenario. Power and pauses are the driver's to call.
-    void schedule(const Event& event);
+    /// pass every event of the scenario. Power and pauses are the driver's to call. The event names devices by
+    /// their places in that area. Interference reaches every area, and counts once if several areas have the same.
+    void schedule(const Event& event, std::size_t area = 0);
     /// Losing power cuts a frame short, forgets every setting and drops the events not yet told.
     void set_power(std::size_t device, bool on);
     /// A paused host is told nothing. Each radio keeps, and acknowledges, up to 4 frames for it, and finishes
     /// the transmission that it has. All that was held is told, in order, once the pause ends.
     void set_paused(std::size_t device, bool paused);
 
-    [[nodiscard]] const AirCounters& counters() const;
+    /// Of what that area's radios have sent.
+    [[nodiscard]] const AirCounters& counters(std::size_t area = 0) const;
 
 private:
     class Model;

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <deque>
+#include <set>
 
 #include "punctual/air/burst.hpp"
 #include "punctual/air/links.hpp"
@@ -16,10 +17,10 @@ enum class Mishap : std::uint8_t { none, dropped, corrupted };
 class Disturbances {
 public:
     /// Nobody asks about a time more than `memory` ago.
-    Disturbances(const Plant& plant, const Layout& layout, std::uint64_t seed, Duration memory);
+    Disturbances(const Site& site, const Layout& layout, std::uint64_t seed, Duration memory);
 
-    /// Ignores the other kinds of event.
-    void add(const Event& event);
+    /// As `Air::schedule`.
+    void add(const Event& event, std::size_t area);
 
     [[nodiscard]] float obstruction_db(Link link, TrueTime now) const {
         return obstructions_.empty() ? 0 : sum_obstructions_db(link, now);
@@ -32,8 +33,8 @@ public:
 private:
     struct Source {
         Span lasts;
-        Duration mean_on{};
-        Duration mean_off{};
+        event::Interference settings;
+        std::set<std::size_t> areas;                ///< Those whose scenarios have it.
         std::array<float, channel_count> shares{};  ///< Of its power, for a receiver on each channel.
         Random random;
         std::deque<Span> on;  ///< The last of these ends in the future.
@@ -55,14 +56,13 @@ private:
         double corrupt = 0;
     };
 
-    void add_source(const event::Interference& settings, Span lasts);
+    void add_source(const event::Interference& settings, Span lasts, std::size_t area);
     void extend(Source& source, TrueTime now) const;
     [[nodiscard]] float sum_obstructions_db(Link link, TrueTime now) const;
-    [[nodiscard]] std::vector<bool> mark(const DeviceIndexes& devices) const;
+    [[nodiscard]] std::vector<bool> mark(const DeviceIndexes& devices, std::size_t area) const;
 
     const Layout& layout_;
-    std::vector<std::optional<Position>> positions_;
-    float exponent_;
+    Site site_;
     double ignored_dbm_;
     std::uint64_t seed_;
     Duration memory_;

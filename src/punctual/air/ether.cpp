@@ -4,16 +4,17 @@
 
 namespace punctual {
 
-Ether::Ether(const Plant& plant, const AirOptions& air_options, AirListener& listener)
+Ether::Ether(const Site& site, const AirOptions& air_options, AirListener& listener)
     : options(air_options),
-      hardware(plant.radio.hardware),
-      timing(plant.radio),
-      layout(plant),
-      medium(plant, layout, options),
-      receivers(plant, layout),
+      timing(site.radio()),
+      layout(site),
+      medium(site, layout, options),
+      receivers(site, layout),
       tables(layout.radios(), timing),
       timers(layout.radios(), now),
-      hosts(layout, options.delays_host ? plant.radio.host_delay : 0us, listener),
-      random(mix(options.seed, "transceivers")) {}
+      hosts(layout, options.delays_host ? site.radio().host_delay : 0us, listener),
+      random(mix(options.seed, "transceivers")) {
+    for (const Site::Area& area : site.areas()) areas.push_back({area.radio.hardware});
+}
 
 }  // namespace punctual

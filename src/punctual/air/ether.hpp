@@ -8,13 +8,18 @@
 
 namespace punctual {
 
-/// All that the transceivers of one plant share.
+/// All that the transceivers of one site share.
 struct Ether {
-    Ether(const Plant& plant, const AirOptions& air_options, AirListener& listener);
+    struct Area {
+        Hardware hardware;
+        AirCounters counters;
+    };
+
+    Ether(const Site& site, const AirOptions& air_options, AirListener& listener);
 
     TrueTime now;
     AirOptions options;
-    Hardware hardware;
+    std::vector<Area> areas;
     Timing timing;
     Layout layout;
     Medium medium;
@@ -22,7 +27,6 @@ struct Ether {
     TableIndex tables;
     Timers timers;
     HostQueue hosts;
-    AirCounters counters;
     Random random;
 };
 

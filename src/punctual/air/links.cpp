@@ -5,9 +5,9 @@
 
 namespace punctual {
 
-std::unique_ptr<Links> make_links(const Plant& plant, const Layout& layout, std::uint64_t seed) {
-    if (plant.radio.links) return std::make_unique<MeasuredLinks>(*plant.radio.links, plant, layout);
-    return std::make_unique<ModelledLinks>(plant, layout, seed);
+std::unique_ptr<Links> make_links(const Site& site, const Layout& layout, std::uint64_t seed) {
+    if (site.radio().links) return std::make_unique<MeasuredLinks>(*site.radio().links, site, layout);
+    return std::make_unique<ModelledLinks>(site, layout, seed);
 }
 
 float least_audible_gain_db(const RadioSettings& settings) {

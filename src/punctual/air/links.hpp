@@ -47,7 +47,7 @@ public:
 };
 
 /// The propagation model, or the plant's measured links. Throws BadInput.
-std::unique_ptr<Links> make_links(const Plant& plant, const Layout& layout, std::uint64_t seed);
+std::unique_ptr<Links> make_links(const Site& site, const Layout& layout, std::uint64_t seed);
 
 /// The fixed gain under which even a signal at full power is ignored.
 float least_audible_gain_db(const RadioSettings& settings);

@@ -15,16 +15,18 @@ namespace {
 constexpr float clear_of_noise_db = 2;
 
 /// For each node of the trace, its device, if the plant has it.
-std::vector<std::optional<std::size_t>> match_devices(const K7File& trace, const Plant& plant,
-                                                      const std::string& file) {
+std::vector<std::optional<std::size_t>> match_devices(const K7File& trace, const Site& site, const std::string& file) {
     NameIndex nodes;
     std::vector<std::size_t> places;
     for (const std::string& node : trace.nodes) places.push_back(nodes.add(node));
     std::vector<std::optional<std::size_t>> by_place(nodes.names().size());
     Mistakes mistakes;
-    for (std::size_t device = 0; device < plant.directory.devices.size(); ++device) {
-        const std::string& name = plant.directory.devices[device].name;
-        if (const auto place = nodes.find(name)) {
+    for (std::size_t device = 0; device < site.devices().size(); ++device) {
+        const std::string& name = site.devices()[device].name;
+        const auto place = nodes.find(name);
+        if (place && by_place[*place]) {
+            mistakes.add(file, 0, fmt::format("has one node {}, but two areas have that device", shown(name)));
+        } else if (place) {
             by_place[*place] = device;
         } else {
             mistakes.add(
@@ -65,13 +67,14 @@ std::map<int, float> usual_ratios(const K7File& trace) {
 
 }  // namespace
 
-MeasuredLinks::MeasuredLinks(const std::filesystem::path& file, const Plant& plant, const Layout& layout)
+MeasuredLinks::MeasuredLinks(const std::filesystem::path& file, const Site& site, const Layout& layout)
     : layout_(layout),
-      full_power_dbm_(static_cast<float>(plant.radio.hardware.tx_power_dbm)),
-      weakest_dbm_(static_cast<float>(plant.radio.noise_dbm + std::max(1.0, plant.radio.lock_db)) + clear_of_noise_db),
+      full_power_dbm_(static_cast<float>(site.radio().hardware.tx_power_dbm)),
+      weakest_dbm_(static_cast<float>(site.radio().noise_dbm + std::max(1.0, site.radio().lock_db)) +
+                   clear_of_noise_db),
       links_(layout.devices()) {
     const K7File trace = read_k7(file);
-    const auto devices = match_devices(trace, plant, file.string());
+    const auto devices = match_devices(trace, site, file.string());
     usual_ratios_ = usual_ratios(trace);
     series_ = sort_into_series(trace);
     std::set<std::size_t> nodes;

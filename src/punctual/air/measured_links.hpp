@@ -10,7 +10,7 @@ namespace punctual {
 class MeasuredLinks final : public Links {
 public:
     /// Throws BadInput.
-    MeasuredLinks(const std::filesystem::path& file, const Plant& plant, const Layout& layout);
+    MeasuredLinks(const std::filesystem::path& file, const Site& site, const Layout& layout);
 
     void for_each_pair(float least_db, const Visit& visit) const override;
     [[nodiscard]] float headroom_db(RadioId /*to*/) const override { return 0; }

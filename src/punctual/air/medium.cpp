@@ -16,20 +16,20 @@ std::vector<float> less_headroom(float lock_dbm, const Links& links, RadioId rad
 
 }  // namespace
 
-Medium::Medium(const Plant& plant, const Layout& layout, const AirOptions& options)
-    : timing_(plant.radio),
-      full_power_dbm_(static_cast<float>(plant.radio.hardware.tx_power_dbm)),
-      ignored_dbm_(full_power_dbm_ + least_audible_gain_db(plant.radio)),
-      lock_db_(static_cast<float>(plant.radio.lock_db)),
-      interference_weight_(from_db(static_cast<float>(plant.radio.capture_db))),
+Medium::Medium(const Site& site, const Layout& layout, const AirOptions& options)
+    : timing_(site.radio()),
+      full_power_dbm_(static_cast<float>(site.radio().hardware.tx_power_dbm)),
+      ignored_dbm_(full_power_dbm_ + least_audible_gain_db(site.radio())),
+      lock_db_(static_cast<float>(site.radio().lock_db)),
+      interference_weight_(from_db(static_cast<float>(site.radio().capture_db))),
       locks_on_sinr_(options.locks_on_sinr),
-      links_(make_links(plant, layout, options.seed)),
-      noise_(plant, layout, options.seed),
-      disturbances_(plant, layout, options.seed, timing_.on_air(max_frame_bytes)),
+      links_(make_links(site, layout, options.seed)),
+      noise_(site, layout, options.seed),
+      disturbances_(site, layout, options.seed, timing_.on_air(max_frame_bytes)),
       signals_(layout.radios(), timing_.assessment, timing_.on_air(max_frame_bytes)),
       random_(mix(options.seed, "bit errors")),
       least_lockable_dbm_(less_headroom(noise_.lowest_dbm() + lock_db_, *links_, layout.radios())),
-      surroundings_(*links_, layout.radios(), least_audible_gain_db(plant.radio),
+      surroundings_(*links_, layout.radios(), least_audible_gain_db(site.radio()),
                     [&](RadioId to) { return least_lockable_dbm_[to] - full_power_dbm_; }) {}
 
 // Entries are written in place: push_back would build each on the stack and stall when it reads it back whole.

@@ -26,9 +26,9 @@ struct Hearer {
 /// The physics: who hears what, how strongly, and with which errors. It knows nothing of bytes or addresses.
 class Medium {
 public:
-    Medium(const Plant& plant, const Layout& layout, const AirOptions& options);
+    Medium(const Site& site, const Layout& layout, const AirOptions& options);
 
-    void schedule(const Event& event) { disturbances_.add(event); }
+    void schedule(const Event& event, std::size_t area) { disturbances_.add(event, area); }
 
     void begin(const Signal& signal) { signals_.begin(signal); }
     void end(const Signal& signal, TrueTime now) { signals_.end(signal.sender, signal.channel, now); }

@@ -12,7 +12,7 @@ float distance_loss_db(float square_metres, float exponent);
 /// names each time: that is faster than a table that misses the cache, and takes no memory for each pair.
 class ModelledLinks final : public Links {
 public:
-    ModelledLinks(const Plant& plant, const Layout& layout, std::uint64_t seed);
+    ModelledLinks(const Site& site, const Layout& layout, std::uint64_t seed);
 
     void for_each_pair(float least_db, const Visit& visit) const override;
     [[nodiscard]] float headroom_db(RadioId to) const override;
@@ -27,8 +27,26 @@ private:
         std::uint64_t device_key = 0;
         std::uint64_t radio_key = 0;
         float quality_db = 0;
+        std::uint16_t area = 0;
+        std::uint16_t device = 0;  ///< Its place in the area. Keys may be the same in two areas, as names may.
+
+        [[nodiscard]] bool shares_device(const Antenna& other) const {
+            return area == other.area && device == other.device;
+        }
+    };
+    /// What lies between two antennas. From one area to another, it is the mean of both areas' settings.
+    struct Terrain {
+        float exponent = 0;
+        float shadowing_db = 0;
+        float multipath_db = 0;
+        float fading_db = 0;
     };
 
+    [[nodiscard]] const Terrain& between(const Antenna& one, const Antenna& other) const {
+        return terrains_[one.area * areas_ + other.area];
+    }
+    /// Beyond this distance, squared, only a rare sum of shadowing and multipath would lift a signal to `least_db`.
+    [[nodiscard]] float square_reach(float least_db) const;
     /// The same in both directions.
     [[nodiscard]] static std::uint64_t link_key(const Antenna& one, const Antenna& other, Channel channel);
     [[nodiscard]] float shadowed_gain_db(const Antenna& one, const Antenna& other) const;
@@ -38,10 +56,9 @@ private:
 
     std::vector<Antenna> antennas_;
     std::vector<Channel> channels_;
-    float exponent_;
-    float shadowing_db_;
-    float multipath_db_;
-    float fading_db_;
+    std::size_t areas_;
+    std::vector<Terrain> terrains_;  ///< For each pair of areas.
+    float most_fading_db_ = 0;
     const NormalTable& normal_ = NormalTable::shared();
     Fading fading_;
     std::vector<Probe*> fading_probes_;

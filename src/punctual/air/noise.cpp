@@ -13,13 +13,13 @@ using Reading = std::chrono::milliseconds;
 
 }  // namespace
 
-Noise::Noise(const Plant& plant, const Layout& layout, std::uint64_t seed)
+Noise::Noise(const Site& site, const Layout& layout, std::uint64_t seed)
     : layout_(layout),
       key_(mix(seed, "noise")),
-      lowest_dbm_(static_cast<float>(plant.radio.noise_dbm)),
+      lowest_dbm_(static_cast<float>(site.radio().noise_dbm)),
       floor_milliwatts_(from_db(lowest_dbm_)) {
-    if (!plant.radio.noise_trace) return;
-    trace_dbm_ = read_noise_trace(*plant.radio.noise_trace);
+    if (!site.radio().noise_trace) return;
+    trace_dbm_ = read_noise_trace(*site.radio().noise_trace);
     lowest_dbm_ = std::ranges::min(trace_dbm_);
 }
 

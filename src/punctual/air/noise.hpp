@@ -10,7 +10,7 @@ namespace punctual {
 class Noise {
 public:
     /// Throws BadInput.
-    Noise(const Plant& plant, const Layout& layout, std::uint64_t seed);
+    Noise(const Site& site, const Layout& layout, std::uint64_t seed);
 
     [[nodiscard]] float lowest_dbm() const { return lowest_dbm_; }
     [[nodiscard]] float dbm(RadioId radio, Channel channel, TrueTime time) const {

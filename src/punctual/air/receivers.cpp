@@ -2,10 +2,11 @@
 
 namespace punctual {
 
-Receivers::Receivers(const Plant& plant, const Layout& layout)
+Receivers::Receivers(const Site& site, const Layout& layout)
     : receivers_(layout.radios()), tuned_(channel_count, RadioSet(layout.radios())) {
     for (RadioId radio = 0; radio < layout.radios(); ++radio) {
-        receivers_[radio].filter.address = plant.directory.devices[layout.device_of(radio)].address;
+        receivers_[radio].filter.address = site.devices()[layout.device_of(radio)].address;
+        networks_.push_back(site.area_of(layout.device_of(radio)).network);
     }
 }
 
@@ -26,7 +27,9 @@ void Receivers::offer(const Signal& signal, std::optional<Address> destination, 
         Receiver& receiver = receivers_[hearer.radio];
         if (std::max(receiver.hears_from, receiver.lock.until) > now) continue;
         receiver.lock = signal.during;
-        const bool wanted = destination ? receiver.filter.passes(*destination) : receiver.filter.awaits_ack;
+        const bool wanted = destination
+                                ? receiver.filter.passes(*destination) && share_network(signal.sender, hearer.radio)
+                                : receiver.filter.awaits_ack;
         receiver.locked_onto = !wanted ? Interest::none : destination ? Interest::frame : Interest::ack;
         if (wanted) followers.push_back(hearer);
     }

@@ -41,11 +41,13 @@ public:
         Interest locked_onto = Interest::none;
     };
 
-    Receivers(const Plant& plant, const Layout& layout);
+    Receivers(const Site& site, const Layout& layout);
 
     [[nodiscard]] const Receiver& operator[](RadioId radio) const { return receivers_[radio]; }
     [[nodiscard]] const RadioSet& tuned(Channel channel) const { return tuned_[channel_index(channel)]; }
     [[nodiscard]] Filter& filter(RadioId radio) { return receivers_[radio].filter; }
+    /// Whether both have the same PAN id.
+    [[nodiscard]] bool share_network(RadioId one, RadioId other) const { return networks_[one] == networks_[other]; }
 
     /// Drops what the radio is receiving, and leaves it deaf until `hears_from`.
     void turn(RadioId radio, Channel channel, TrueTime now, TrueTime hears_from);
@@ -60,7 +62,8 @@ public:
 
 private:
     std::vector<Receiver> receivers_;
-    std::vector<RadioSet> tuned_;  ///< For each channel, without those that are sending.
+    std::vector<std::uint16_t> networks_;  ///< Apart, so that two receivers fit a cache line.
+    std::vector<RadioSet> tuned_;          ///< For each channel, without those that are sending.
 };
 
 }  // namespace punctual

@@ -1,6 +1,11 @@
 #include "punctual/air/survey.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <cmath>
+#include <map>
+#include <numbers>
 #include <set>
 
 #include "punctual/air/decibels.hpp"
@@ -47,6 +52,65 @@ void survey_links(const Plant& plant, double least_dbm, const std::function<void
             }
         }
     }
+}
+
+std::vector<UsableLink> usable_links(const Site& site) {
+    constexpr float least_delivery = 0.25;
+    const Layout layout(site);
+    const auto links = make_links(site, layout, 0);
+    const RadioSettings& radio = site.radio();
+    const auto least_gain_db = static_cast<float>(radio.noise_dbm + radio.lock_db - radio.hardware.tx_power_dbm);
+    const float spread_db = std::max(1.0F, static_cast<float>(radio.fading_db)) * std::numbers::sqrt2_v<float>;
+    std::vector<UsableLink> usable;
+    links->for_each_pair(least_gain_db, [&](RadioId from, RadioId to, float /*best_gain_db*/) {
+        const auto one = static_cast<std::uint32_t>(layout.device_of(from));
+        const auto other = static_cast<std::uint32_t>(layout.device_of(to));
+        if (one >= other) return;
+        float sum = 0;
+        for (const Channel channel : radio.hardware.channels) {
+            const float weaker_db = std::min(links->mean_gain_db({from, to, channel}, silence_db),
+                                             links->mean_gain_db({to, from, channel}, silence_db));
+            sum += std::erfc((least_gain_db - weaker_db) / spread_db) / 2;
+        }
+        const float delivery = sum / static_cast<float>(radio.hardware.channels.size());
+        if (delivery >= least_delivery) usable.push_back({one, other, delivery});
+    });
+    // Of a gateway's radios, the best counts.
+    const auto ends = [](const UsableLink& link) { return std::pair(link.one, link.other); };
+    std::ranges::sort(usable, {}, [&](const UsableLink& link) { return std::pair(ends(link), -link.delivery); });
+    usable.erase(std::unique(usable.begin(), usable.end(), [&](auto& a, auto& b) { return ends(a) == ends(b); }),
+                 usable.end());
+    return usable;
+}
+
+void check_networks(const Site& site) {
+    std::set<std::uint16_t> networks;
+    for (const Site::Area& area : site.areas()) networks.insert(area.network);
+    if (networks.size() == site.areas().size()) return;
+    const Layout layout(site);
+    const auto links = make_links(site, layout, 0);
+    const RadioSettings& radio = site.radio();
+    std::map<std::pair<std::size_t, std::size_t>, std::string> mistakes;
+    links->for_each_pair(least_audible_gain_db(radio), [&](RadioId from, RadioId to, float best_gain_db) {
+        const std::size_t sender = layout.device_of(from);
+        const std::size_t receiver = layout.device_of(to);
+        const Site::Area& one = site.area_of(sender);
+        const Site::Area& other = site.area_of(receiver);
+        if (&one == &other || one.network != other.network) return;
+        const std::pair<std::size_t, std::size_t> areas = std::minmax(one.first_device, other.first_device);
+        const double at_best_dbm = one.radio.hardware.tx_power_dbm + best_gain_db + links->headroom_db(to);
+        const auto& channels = one.radio.hardware.channels;
+        if (at_best_dbm < radio.noise_dbm + radio.lock_db || mistakes.contains(areas) ||
+            std::ranges::find_first_of(channels, other.radio.hardware.channels) == channels.end())
+            return;
+        mistakes[areas] = fmt::format(
+            "areas {0} and {1} both have radio.network = {2}, but {1}:{3} can hear {0}:{4}; give each a PAN id of its "
+            "own in plant.toml",
+            one.name, other.name, one.network, site.devices()[receiver].name, site.devices()[sender].name);
+    });
+    std::string text;
+    for (const auto& [areas, mistake] : mistakes) text += (text.empty() ? "" : "\n") + mistake;
+    if (!text.empty()) throw BadInput(text);
 }
 
 namespace {

@@ -4,19 +4,23 @@
 
 namespace punctual {
 
-Traffic::Traffic(const Plant& plant, const std::vector<DriftingClock>& clocks, Ether& ether)
-    : ether_(ether), flights_(ether.layout.radios()) {
+Traffic::Traffic(const Site& site, const std::vector<DriftingClock>& clocks, Ether& ether)
+    : ether_(ether), flights_(ether.layout.radios()), addressees_(site.areas().size()) {
     const Layout& layout = ether.layout;
     transceivers_.reserve(layout.radios());
     for (RadioId radio = 0; radio < layout.radios(); ++radio) {
         transceivers_.emplace_back(radio, clocks[layout.device_of(radio)], ether, *this);
     }
     for (std::size_t device = 0; device < layout.devices(); ++device) {
-        const DeviceEntry& entry = plant.directory.devices[device];
-        addressees_.resize(std::max<std::size_t>(addressees_.size(), number(entry.address) + 1));
-        addressees_[number(entry.address)] = {layout.first_radio(device), layout.end_radio(device),
-                                              entry.role == Role::gateway};
+        const Site::Device& entry = site.devices()[device];
+        set_addressee(entry.address, {layout.first_radio(device), layout.end_radio(device), entry.is_gateway});
     }
+}
+
+void Traffic::set_addressee(Address address, Addressee addressee) {
+    std::vector<Addressee>& known = addressees_[ether_.layout.area_of(addressee.first)];
+    known.resize(std::max<std::size_t>(known.size(), number(address) + 1));
+    known[number(address)] = addressee;
 }
 
 [[gnu::always_inline]] inline void Traffic::prefetch(RadioId radio) const {
@@ -56,7 +60,7 @@ void Traffic::run_timer() {
 void Traffic::emit(const Emission& emission) {
     const Signal& signal = emission.signal;
     const bool is_frame = emission.kind == Emission::Kind::frame;
-    AirCounters& counters = ether_.counters;
+    AirCounters& counters = counters_of(signal.sender);
     ++(is_frame ? counters.frames : counters.acks);
     if (is_frame && emission.serves_message) ++counters.message_frames;
     (emission.serves_message ? counters.message_airtime : counters.control_airtime) += signal.during.length();
@@ -72,7 +76,8 @@ void Traffic::emit(const Emission& emission) {
     ether_.timers.set(signal.sender, TimerKind::signal_end, signal.during.until);
     if (!is_frame) return;
 
-    flight.addressee = number(destination) < addressees_.size() ? addressees_[number(destination)] : Addressee{};
+    const std::vector<Addressee>& known = addressees_[ether_.layout.area_of(signal.sender)];
+    flight.addressee = number(destination) < known.size() ? known[number(destination)] : Addressee{};
     const bool heard =
         std::ranges::any_of(flight.followers, [&](Hearer follower) { return flight.addressee.has(follower.radio); });
     flight.fate = heard ? TryFate::receiver_left : why_unheard(signal, flight.addressee);
@@ -80,10 +85,9 @@ void Traffic::emit(const Emission& emission) {
 
 void Traffic::on_join(RadioId radio, Address group) {
     if (group == broadcast) return;
-    const auto own = std::ranges::find_if(addressees_, [&](const Addressee& one) { return one.has(radio); });
-    const Addressee member{radio, radio + 1, own != addressees_.end() && own->is_gateway};
-    addressees_.resize(std::max<std::size_t>(addressees_.size(), number(group) + 1));
-    addressees_[number(group)] = member;
+    const std::vector<Addressee>& known = addressees_[ether_.layout.area_of(radio)];
+    const auto own = std::ranges::find_if(known, [&](const Addressee& one) { return one.has(radio); });
+    set_addressee(group, {radio, radio + 1, own != known.end() && own->is_gateway});
 }
 
 void Traffic::catch_up_around(const Signal& signal) {
@@ -148,7 +152,8 @@ void Traffic::close_try(RadioId sender, bool acknowledged) {
     const Flight& flight = flights_[sender];
     if (flight.addressee.first == flight.addressee.end) return;
     const TryFate fate = flight.fate == TryFate::succeeded && !acknowledged ? TryFate::ack_lost : flight.fate;
-    ++(flight.addressee.is_gateway ? ether_.counters.to_gateways : ether_.counters.to_devices)[number(fate)];
+    AirCounters& counters = counters_of(sender);
+    ++(flight.addressee.is_gateway ? counters.to_gateways : counters.to_devices)[number(fate)];
 }
 
 TryFate Traffic::why_unheard(const Signal& signal, Addressee addressee) {

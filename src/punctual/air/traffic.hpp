@@ -8,7 +8,7 @@ namespace punctual {
 class Traffic final : public Transceiver::Antenna {
 public:
     /// `clocks` has one for each device, and outlives this.
-    Traffic(const Plant& plant, const std::vector<DriftingClock>& clocks, Ether& ether);
+    Traffic(const Site& site, const std::vector<DriftingClock>& clocks, Ether& ether);
 
     [[nodiscard]] Transceiver& transceiver(RadioId radio) { return transceivers_[radio]; }
     /// Runs the timer that is due next.
@@ -35,6 +35,10 @@ private:
         TryFate fate = TryFate::succeeded;
     };
 
+    [[nodiscard]] AirCounters& counters_of(RadioId radio) {
+        return ether_.areas[ether_.layout.area_of(radio)].counters;
+    }
+    void set_addressee(Address address, Addressee addressee);
     void prefetch(RadioId radio) const;
     /// Brings the radios with tables up to date, as far as they can matter to a signal that begins now.
     void catch_up_around(const Signal& signal);
@@ -49,7 +53,7 @@ private:
     Ether& ether_;
     std::vector<Transceiver> transceivers_;
     std::vector<Flight> flights_;
-    std::vector<Addressee> addressees_;  ///< By address.
+    std::vector<std::vector<Addressee>> addressees_;  ///< By area and address.
 };
 
 }  // namespace punctual

@@ -241,12 +241,12 @@ void Transceiver::leave_home() {
 
 void Transceiver::assess() {
     if (assessable_at() > ether_.now) return enter(Phase::assessing, assessable_at());
-    ++ether_.counters.assessments;
+    ++area_.counters.assessments;
     const float dbm = ether_.medium.energy_dbm(id_, job_.channel, {ether_.now - ether_.timing.assessment, ether_.now});
     if (dbm < std::max(job_.csma->busy_dbm, lowest_busy_dbm)) return turn_to_send();
-    ++ether_.counters.busy_assessments;
+    ++area_.counters.busy_assessments;
     if (busy_assessments_++ < job_.csma->backoffs) return back_off();
-    ++ether_.counters.access_failures;
+    ++area_.counters.access_failures;
     finish(Outcome::channel_busy);
 }
 
@@ -267,8 +267,8 @@ void Transceiver::send() {
     result_.started_at = clock_.local(ether_.now);
     ++result_.transmissions;
     if (job_.seal) apply_seal(emission_.frame, *key_, *job_.seal, result_.started_at);
-    ether_.counters.message_bytes += job_.message_bytes;
-    (emission_.serves_message ? ether_.counters.piggybacked_bytes : ether_.counters.control_bytes) +=
+    area_.counters.message_bytes += job_.message_bytes;
+    (emission_.serves_message ? area_.counters.piggybacked_bytes : area_.counters.control_bytes) +=
         job_.frame.body.size() - job_.message_bytes;
     phase_ = Phase::sending;
     on_air_ = true;
@@ -328,7 +328,9 @@ bool Transceiver::on_received(const Emission& emission, const Frame& frame, floa
 
 bool Transceiver::take_ack(const Emission& emission, const Frame& frame, float dbm) {
     if (phase_ != Phase::awaiting_ack || frame.sequence != job_.frame.sequence) return false;
-    if (emission.kind == Emission::Kind::long_ack && frame.destination != job_.frame.source) return false;
+    const bool is_for_it =
+        frame.destination == job_.frame.source && ether_.receivers.share_network(emission.signal.sender, id_);
+    if (emission.kind == Emission::Kind::long_ack && !is_for_it) return false;
     result_.ack_body.assign(frame.body.begin(), frame.body.end());
     result_.ack_rssi_dbm = dbm;
     may_send_from_ = ether_.now + ether_.timing.interframe_space;
@@ -358,7 +360,7 @@ void Transceiver::acknowledge(const Emission& emission, const Frame& frame) {
 }
 
 void Transceiver::on_ack_timer() {
-    (emission_.serves_message ? ether_.counters.piggybacked_bytes : ether_.counters.control_bytes) +=
+    (emission_.serves_message ? area_.counters.piggybacked_bytes : area_.counters.control_bytes) +=
         emission_.frame.body.size();
     on_air_ = true;
     antenna_.emit(emission_);
@@ -414,11 +416,11 @@ bool Transceiver::is_past(Instant time) const {
 }
 
 float Transceiver::limited(float power_dbm) const {
-    return std::min(power_dbm, static_cast<float>(ether_.hardware.tx_power_dbm));
+    return std::min(power_dbm, static_cast<float>(area_.hardware.tx_power_dbm));
 }
 
 void Transceiver::check_channel(Channel channel) const {
-    check(std::ranges::count(ether_.hardware.channels, channel) > 0, "a radio uses only the plant's channels");
+    check(std::ranges::count(area_.hardware.channels, channel) > 0, "a radio uses only the plant's channels");
 }
 
 void Transceiver::check_window(Channel channel, Duration length) const {

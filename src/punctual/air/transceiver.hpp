@@ -36,7 +36,7 @@ public:
     };
 
     Transceiver(RadioId id, const DriftingClock& clock, Ether& ether, Antenna& antenna)
-        : ether_(ether), antenna_(antenna), clock_(clock), id_(id) {}
+        : ether_(ether), area_(ether.areas[ether.layout.area_of(id)]), antenna_(antenna), clock_(clock), id_(id) {}
 
     void listen(Channel channel) override;
     void open_window(const ReceiveWindow& window) override;
@@ -133,6 +133,7 @@ private:
     void check_window(Channel channel, Duration length) const;
 
     Ether& ether_;
+    Ether::Area& area_;
     Antenna& antenna_;
     const DriftingClock& clock_;
     RadioId id_;

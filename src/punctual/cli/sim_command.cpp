@@ -1,8 +1,10 @@
 #include <fmt/format.h>
 
+#include "punctual/cli/area_runs.hpp"
 #include "punctual/cli/command.hpp"
-#include "punctual/cli/shared_options.hpp"
 #include "punctual/mesh/plan/fitted.hpp"
+#include "punctual/report/complex_report.hpp"
+#include "punctual/sim/complex_simulation.hpp"
 #include "punctual/sim/huge_pages.hpp"
 #include "punctual/sim/progress.hpp"
 #include "punctual/sim/relay_trace.hpp"
@@ -37,11 +39,20 @@ public:
             .called("FLOW");
         arguments.add("--trace", traced_, "Record this relay's load and queue in relays.csv; may be repeated")
             .called("DEVICE");
-        arguments.footer("Without a scenario, 120 quiet seconds. The same seed gives the same record, to the byte.");
+        arguments.footer(
+            "Without a scenario, 120 quiet seconds. The same seed gives the same record, to the byte.\n"
+            "With a complex for PLANT, SCENARIO is a name: each area plays its scenarios/NAME.toml, all in one air.");
     }
 
     ExitStatus run() override {
         const mesh::Fitted fitted = take_fitted(options_.plant.overrides);
+        const Report report = is_complex(options_.plant.folder) ? play_complex(fitted) : play_plant(fitted);
+        fmt::print("{}", options_.json ? report.json : report.text);
+        return report.promises_kept ? ExitStatus::ok : ExitStatus::broken;
+    }
+
+private:
+    [[nodiscard]] Report play_plant(const mesh::Fitted& fitted) const {
         const Plant plant = options_.plant.load();
         sim::prefer_huge_pages(plant.directory.devices.size() * heap_bytes_per_device);
         sim::Options options{.record = options_.record, .fitted = &fitted};
@@ -54,14 +65,28 @@ public:
         if (!traced_.empty()) options.taps.push_back(&trace);
         sim::Simulation simulation(plant, options_.load_scenario(plant), std::move(options));
         if (!traced_.empty()) trace.start(simulation);
-        sim::run_with_progress(simulation);
-        const Report report = simulation.finish();
+        sim::run_with_progress(std::array{&simulation}, TrueTime{simulation.scenario().duration});
+        Report report = simulation.finish();
         if (options_.record && !traced_.empty()) trace.write(*options_.record / "relays.csv");
-        fmt::print("{}", options_.json ? report.json : report.text);
-        return report.promises_kept ? ExitStatus::ok : ExitStatus::broken;
+        return report;
     }
 
-private:
+    [[nodiscard]] Report play_complex(const mesh::Fitted& fitted) const {
+        if (!forced_.empty() || !traced_.empty()) throw BadInput("--force and --trace take one area: name its folder");
+        const Complex complex = read_complex(options_.plant.folder);
+        std::vector<sim::ComplexSimulation::Area> areas;
+        std::size_t devices = 0;
+        for (AreaRun& run : load_area_runs(options_, complex)) {
+            devices += run.plant.directory.devices.size();
+            areas.push_back({run.name,
+                             std::move(run.plant),
+                             std::move(run.scenario),
+                             {.record = run.options.record, .fitted = &fitted}});
+        }
+        sim::prefer_huge_pages(devices * heap_bytes_per_device);
+        return complex_report(complex.name, complex.area_names(), sim::ComplexSimulation(std::move(areas)).finish());
+    }
+
     [[nodiscard]] DeviceIndexes traced_relays(const Directory& directory) const {
         if (!traced_.empty() && !options_.record) throw BadInput("--trace needs --record");
         DeviceIndexes relays;

@@ -41,6 +41,7 @@ struct RadioSettings {
     double lock_db = 1;
     double capture_db = 3;
     std::uint64_t site_seed = 0;
+    std::optional<std::uint16_t> network;              ///< The PAN id, if the plant sets one.
     std::optional<std::filesystem::path> links;        ///< A k7 trace, resolved against the plant's folder.
     std::optional<std::filesystem::path> noise_trace;  ///< A trace of noise, resolved against the same.
 };

@@ -24,6 +24,8 @@ struct Interference {
     std::vector<Channel> channels;
     Duration mean_on{};
     Duration mean_off{};  ///< Zero for always on.
+
+    bool operator==(const Interference&) const = default;
 };
 struct Obstruct {
     DeviceIndexes devices;

@@ -23,14 +23,6 @@ void read_trace_path(const TomlValue& value, const std::filesystem::path& folder
     }
 }
 
-std::string trace_in_words(const std::optional<std::filesystem::path>& path) {
-    if (!path) return "(none)";
-    std::ifstream file(*path, std::ios::binary);
-    boost::crc_32_type checksum;
-    std::for_each(std::istreambuf_iterator<char>(file), {}, std::ref(checksum));
-    return fmt::format("{} (checksum {:08x})", path->filename().string(), checksum());
-}
-
 /// Puts what each key then stands at into `values`, so that no key can be read and left out of `setting_values`.
 void read_radio(TomlSection section, const std::filesystem::path& folder, RadioSettings& radio, SettingValues& values) {
     const auto note = [&](std::string_view key, const auto& value) {
@@ -74,6 +66,9 @@ void read_radio(TomlSection section, const std::filesystem::path& folder, RadioS
     number("capture_db", radio.capture_db, {-20, 30});
     radio.site_seed = section.optional("site_seed").seed().value_or(radio.site_seed);
     note("site_seed", radio.site_seed);
+    // 65535 is the standard's broadcast.
+    if (const auto given = section.optional("network").whole({0, 65'534})) radio.network = std::lround(*given);
+    note("network", radio.network.value_or(0));
     read_trace_path(section.optional("links"), folder, radio.links);
     read_trace_path(section.optional("noise_trace"), folder, radio.noise_trace);
     section.finish();
@@ -107,6 +102,14 @@ SettingValues read_all(const std::filesystem::path& folder, const std::vector<st
 }
 
 }  // namespace
+
+std::string trace_in_words(const std::optional<std::filesystem::path>& path) {
+    if (!path) return "(none)";
+    std::ifstream file(*path, std::ios::binary);
+    boost::crc_32_type checksum;
+    std::for_each(std::istreambuf_iterator<char>(file), {}, std::ref(checksum));
+    return fmt::format("{} (checksum {:08x})", path->filename().string(), checksum());
+}
 
 void read_settings(const std::filesystem::path& folder, const std::vector<std::string>& overrides, Plant& plant,
                    Mistakes& mistakes) {

@@ -7,7 +7,7 @@ namespace punctual::sim {
 namespace {
 
 DriftingClock clock_of(const World& world, const std::string& name) {
-    return {world.scenario.seed, name, world.plant.radio.hardware.clock_ppm, world.options.clock_start};
+    return {world.seed, name, world.plant.radio.hardware.clock_ppm, world.options.clock_start};
 }
 
 Peer identity_of(const ControllerConfig& config) {
@@ -22,7 +22,7 @@ ControllerNode::ControllerNode(World& world, ControllerConfig config, MakeContro
       world_(world),
       config_(std::move(config)),
       make_program_(std::move(make_program)),
-      random_(mix(mix(world.scenario.seed, "controller"), name())),
+      random_(mix(mix(world.seed, "controller"), name())),
       port_(world.network.add_port(*this, identity_of(config_))) {}
 
 void ControllerNode::act(const std::function<void(ControlPort&)>& action) {

@@ -9,7 +9,7 @@ namespace punctual::sim {
 
 DeviceNode::DeviceNode(World& world, std::size_t index)
     : Station(world, index), values_from_(world.options.devices_lists) {
-    label_wakeups(index);
+    label_wakeups(world.place_in_air(index));
     boot_counter().write(world.options.boot_count);
 }
 

@@ -85,7 +85,6 @@ private:
 void schedule_faults(Simulation& simulation) {
     std::vector<std::pair<TrueTime, Action>> ends;
     for (const Event& event : simulation.scenario().events) {
-        simulation.air().schedule(event);
         Fault fault = std::visit(Faults(simulation), event.what);
         simulation.at(span_of(event).from, std::move(fault.begin));
         if (event.lasts) ends.emplace_back(span_of(event).until, std::move(fault.end));

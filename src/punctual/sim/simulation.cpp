@@ -8,7 +8,7 @@
 #include "punctual/sim/faults.hpp"
 #include "punctual/sim/link_counter.hpp"
 #include "punctual/sim/link_recorder.hpp"
-#include "punctual/sim/lookahead.hpp"
+#include "punctual/sim/shared_air.hpp"
 
 namespace punctual::sim {
 namespace {
@@ -27,16 +27,25 @@ std::shared_ptr<const Directory> first_lists(const Plant& plant, const Options& 
     return first;
 }
 
+std::shared_ptr<SharedAir> own_air(const Plant& plant, const Scenario& scenario, const Options& options) {
+    return std::make_shared<SharedAir>(plant, AirOptions{.seed = scenario.seed, .clock_start = options.clock_start});
+}
+
 bool lists(const Directory& directory, Address address) {
     return std::ranges::count(directory.devices, address, &DeviceEntry::address) > 0;
 }
 
 }  // namespace
 
-class Simulation::Parts final : public AirListener {
+class Simulation::Parts {
 public:
-    Parts(Plant given_plant, Scenario given_scenario, Options given_options)
-        : plant(std::move(given_plant)), scenario(std::move(given_scenario)), options(std::move(given_options)) {
+    Parts(Plant given_plant, Scenario given_scenario, Options given_options, std::shared_ptr<SharedAir> given_air,
+          std::size_t given_area)
+        : plant(std::move(given_plant)),
+          scenario(std::move(given_scenario)),
+          options(std::move(given_options)),
+          air(given_air ? std::move(given_air) : own_air(plant, scenario, options)),
+          area(given_area) {
         sinks.row_sinks = options.row_sinks;
         sinks.row_sinks.push_back(&recorder);
         sinks.drop_sinks = options.drop_sinks;
@@ -52,7 +61,7 @@ public:
             } else {
                 stations.push_back(std::make_unique<DeviceNode>(world, index));
             }
-            devices.push_back(dynamic_cast<DeviceNode*>(stations.back().get()));
+            air->attach(*stations.back(), options.taps);
         }
         controllers.push_back(std::make_unique<ControllerNode>(world, options.controller, options.control_program));
         if (!options.record) return;
@@ -62,31 +71,7 @@ public:
         link_recorder.emplace(agenda, std::move(nodes), recorder);
     }
 
-    void on_frame(TrueTime now, RadioPlace place, const Reception& reception) override {
-        agenda.move_to(now);
-        if (options.taps.empty()) return stations[place.device]->on_frame(place.radio, reception);
-        Reception tapped = reception;
-        if (std::ranges::all_of(options.taps, [&](Tap* tap) { return tap->on_frame(now, place, tapped); })) {
-            stations[place.device]->on_frame(place.radio, tapped);
-        }
-    }
-
-    void on_transmit_done(TrueTime now, RadioPlace place, const TransmitResult& result) override {
-        agenda.move_to(now);
-        TransmitResult tapped = result;
-        for (Tap* tap : options.taps) tap->on_transmit_done(now, place, tapped);
-        stations[place.device]->on_transmit_done(place.radio, tapped);
-    }
-
-    void on_energy(TrueTime now, RadioPlace place, Channel channel, float dbm) override {
-        agenda.move_to(now);
-        stations[place.device]->on_energy(place.radio, channel, dbm);
-    }
-
-    void on_window_failed(TrueTime now, RadioPlace place, const WindowFailure& failure) override {
-        agenda.move_to(now);
-        stations[place.device]->on_window_failed(place.radio, failure);
-    }
+    [[nodiscard]] const AirCounters& counters() const { return air->air().counters(area); }
 
     std::chrono::steady_clock::time_point began = std::chrono::steady_clock::now();
     Plant plant;
@@ -95,22 +80,14 @@ public:
     Recorder recorder{plant, scenario, options.record};
     FanOut sinks;
     LinkCounter links{plant, scenario};
-    Agenda agenda;
-    Air air{plant, {.seed = scenario.seed, .clock_start = options.clock_start}, *this};
-    Network network{agenda, Random(mix(scenario.seed, "network"))};
-    World world{plant,
-                scenario,
-                options,
-                agenda,
-                air,
-                network,
-                sinks,
-                sinks,
-                key_from(scenario.seed),
-                first_lists(plant, options)};
+    std::shared_ptr<SharedAir> air;
+    std::size_t area;
+    Agenda& agenda = air->agenda();
+    std::uint64_t seed = air->site().areas().at(area).own_seed(scenario.seed);
+    Network network{agenda, Random(mix(seed, "network"))};
+    World world{plant, scenario, options, agenda, air->air(),     air->site().areas()[area],
+                seed,  network,  sinks,   sinks,  key_from(seed), first_lists(plant, options)};
     std::vector<std::unique_ptr<Station>> stations;
-    std::vector<DeviceNode*> devices;  ///< Null for a gateway.
-    Lookahead lookahead;
     DeviceIndexes gateways;
     std::vector<std::unique_ptr<ControllerNode>> controllers;
     std::optional<LinkRecorder> link_recorder;
@@ -119,18 +96,23 @@ public:
 };
 
 Simulation::Simulation(Plant plant, Scenario scenario, Options options)
-    : parts_(std::make_unique<Parts>(std::move(plant), std::move(scenario), std::move(options))) {
+    : Simulation(std::move(plant), std::move(scenario), std::move(options), nullptr, 0) {}
+
+Simulation::Simulation(Plant plant, Scenario scenario, Options options, std::shared_ptr<SharedAir> air,
+                       std::size_t area)
+    : parts_(std::make_unique<Parts>(std::move(plant), std::move(scenario), std::move(options), std::move(air), area)) {
     // A gateway that is added gets a new folder of a plant that has run.
     for (const std::size_t spare : parts_->options.spare_gateways) gateway(spare).replace_machine();
+    for (const Event& event : parts_->scenario.events) parts_->air->air().schedule(event, area);
     schedule_faults(*this);
     // After the faults, so that a node that is off from 0 never runs.
     at(TrueTime{}, [this] {
         for (const auto& station : parts_->stations) station->power_on();
         controller().power_on();
     });
-    at(TrueTime{parts_->scenario.score_from}, [this] { parts_->before_scoring = air().counters(); });
+    at(TrueTime{parts_->scenario.score_from}, [this] { parts_->before_scoring = parts_->counters(); });
     at(TrueTime{std::min(parts_->scenario.score_until, parts_->scenario.duration)},
-       [this] { parts_->scored = air().counters() - parts_->before_scoring; });
+       [this] { parts_->scored = parts_->counters() - parts_->before_scoring; });
 }
 
 Simulation::~Simulation() = default;
@@ -139,24 +121,7 @@ const Plant& Simulation::plant() const { return parts_->plant; }
 const Scenario& Simulation::scenario() const { return parts_->scenario; }
 TrueTime Simulation::now() const { return parts_->agenda.now(); }
 
-void Simulation::run_until(TrueTime time) {
-    if (time < now()) return;
-    Agenda& agenda = parts_->agenda;
-    Air& air = parts_->air;
-    const auto expect = [&](std::optional<std::size_t> index) {
-        parts_->lookahead.expect(index ? parts_->devices[*index] : nullptr);
-    };
-    while (true) {
-        if (air.step(std::min(agenda.next(), time))) {
-            expect(air.upcoming_host(Lookahead::events - 1));
-            continue;
-        }
-        if (agenda.next() > time) break;
-        agenda.step();
-        expect(agenda.upcoming());
-    }
-    agenda.move_to(time);
-}
+void Simulation::run_until(TrueTime time) { parts_->air->run_until(time); }
 
 Report Simulation::finish() {
     run_until(TrueTime{scenario().duration});
@@ -167,13 +132,17 @@ Report Simulation::finish() {
         };
         gateway(index).disk().for_each_entry([&](ByteView entry) { for_each_stored_message(entry, add); });
     }
+    // Other areas may go on, but this one's record is complete.
+    std::erase(parts_->sinks.row_sinks, &parts_->recorder);
+    std::erase(parts_->sinks.drop_sinks, &parts_->recorder);
+    parts_->link_recorder.reset();
     const double wall_s = std::chrono::duration<double>(std::chrono::steady_clock::now() - parts_->began).count();
     const double run_s = in_seconds(now());
     return parts_->recorder.finish({
         .driver = "sim",
         .seed = scenario().seed,
         .wall_s = wall_s,
-        .frames = air().counters().frames,
+        .frames = parts_->counters().frames,
         .air = parts_->scored,
         .groups = {{"wire",
                     {{"messages_per_s", static_cast<double>(network().messages()) / run_s},
@@ -229,7 +198,6 @@ DeviceNode& Simulation::device(std::size_t index) { return dynamic_cast<DeviceNo
 GatewayNode& Simulation::gateway(std::size_t index) { return dynamic_cast<GatewayNode&>(station(index)); }
 const DeviceIndexes& Simulation::gateways() const { return parts_->gateways; }
 ControllerNode& Simulation::controller() { return *parts_->controllers.front(); }
-Air& Simulation::air() { return parts_->air; }
 Network& Simulation::network() { return parts_->network; }
 
 }  // namespace punctual::sim

@@ -10,6 +10,8 @@
 
 namespace punctual::sim {
 
+class SharedAir;
+
 /// A whole plant in virtual time. The same plant, scenario, options and calls always give the same run.
 ///
 ///     Simulation simulation(plant, scenario);
@@ -22,6 +24,8 @@ public:
     /// Every event of the scenario is scheduled, and everything starts cold once time first moves.
     /// Throws BadInput if the record can't be written or the plant's traces can't be read.
     Simulation(Plant plant, Scenario scenario, Options options = {});
+    /// One area of that air's site. Make them all, in their order, before time moves, which it then does for all.
+    Simulation(Plant plant, Scenario scenario, Options options, std::shared_ptr<SharedAir> air, std::size_t area);
     ~Simulation();
     Simulation(const Simulation&) = delete;
     Simulation& operator=(const Simulation&) = delete;
@@ -56,7 +60,6 @@ public:
     [[nodiscard]] const DeviceIndexes& gateways() const;
     /// The scenario's own.
     [[nodiscard]] ControllerNode& controller();
-    [[nodiscard]] Air& air();
     [[nodiscard]] Network& network();
 
 private:

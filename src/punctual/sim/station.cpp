@@ -9,7 +9,8 @@ namespace {
 
 class TappedRadio final : public Radio {
 public:
-    TappedRadio(World& world, RadioPlace place) : world_(world), place_(place), radio_(world.air.radio(place)) {}
+    TappedRadio(World& world, RadioPlace place)
+        : world_(world), place_(place), radio_(world.air.radio({world.place_in_air(place.device), place.radio})) {}
 
     void listen(Channel channel) override { radio_.listen(channel); }
     void open_window(const ReceiveWindow& window) override { radio_.open_window(window); }
@@ -47,12 +48,12 @@ private:
 }  // namespace
 
 Station::Station(World& world, std::size_t index)
-    : Process(world.agenda, world.air.clock(index), world.plant.directory.devices[index].name),
+    : Process(world.agenda, world.air.clock(world.place_in_air(index)), world.plant.directory.devices[index].name),
       world_(world),
       index_(index),
-      random_(mix(mix(world.scenario.seed, "station"), name())) {
+      random_(mix(mix(world.seed, "station"), name())) {
     if (world.options.taps.empty()) return;
-    for (std::size_t radio = 0; radio < world.air.radio_count(index); ++radio) {
+    for (std::size_t radio = 0; radio < world.air.radio_count(place_in_air()); ++radio) {
         tapped_radios_.push_back(std::make_unique<TappedRadio>(world, RadioPlace{index, radio}));
     }
 }
@@ -73,15 +74,16 @@ void Station::on_window_failed(std::size_t radio, const WindowFailure& failure) 
     call([&](Instant now) { host().on_window_failed(now, radio, failure); });
 }
 
-void Station::stop() { world_.air.set_power(index_, false); }
+void Station::stop() { world_.air.set_power(place_in_air(), false); }
 
-void Station::on_paused(bool paused) { world_.air.set_paused(index_, paused); }
+void Station::on_paused(bool paused) { world_.air.set_paused(place_in_air(), paused); }
 
 std::vector<Radio*> Station::start_radios() {
-    world_.air.set_power(index_, true);
+    world_.air.set_power(place_in_air(), true);
     std::vector<Radio*> radios;
-    for (std::size_t radio = 0; radio < world_.air.radio_count(index_); ++radio) {
-        radios.push_back(tapped_radios_.empty() ? &world_.air.radio({index_, radio}) : tapped_radios_[radio].get());
+    for (std::size_t radio = 0; radio < world_.air.radio_count(place_in_air()); ++radio) {
+        radios.push_back(tapped_radios_.empty() ? &world_.air.radio({place_in_air(), radio})
+                                                : tapped_radios_[radio].get());
     }
     return radios;
 }

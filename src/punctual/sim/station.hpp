@@ -54,6 +54,8 @@ protected:
     [[nodiscard]] Random& random() { return random_; }
 
 private:
+    [[nodiscard]] std::size_t place_in_air() const { return world_.place_in_air(index_); }
+
     World& world_;
     std::size_t index_;
     Random random_;

@@ -14,6 +14,8 @@ struct World {
     const Options& options;
     Agenda& agenda;
     Air& air;
+    const Site::Area& area;
+    std::uint64_t seed;  ///< The area's own.
     Network& network;
     RowSink& rows;
     DropSink& drops;
@@ -25,11 +27,12 @@ struct World {
     /// By their places in the plant, listed or not.
     std::vector<DeviceEntry> devices = plant.directory.devices;
 
+    [[nodiscard]] std::size_t place_in_air(std::size_t device) const { return area.first_device + device; }
     [[nodiscard]] ApplicationSetting setting(const DriftingClock& clock) const {
         return setting(clock, plant.directory);
     }
     [[nodiscard]] ApplicationSetting setting(const DriftingClock& clock, const Directory& lists) const {
-        return {lists, scenario, scenario.seed, clock, rows};
+        return {lists, scenario, seed, clock, rows};
     }
 };
 

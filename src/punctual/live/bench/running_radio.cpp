@@ -13,9 +13,10 @@ struct RunningRadio {
     std::optional<std::string> noise_trace;
 
     static auto fields(auto& self) {
+        // The live air has one plant, whose PAN id then makes no difference.
         auto& [hardware, gateway_radios, noise_dbm, host_delay, ifs, path_loss_exponent, shadowing_db,
-               channel_spread_db, fading_db, fading_s, receiver_spread_db, lock_db, capture_db, site_seed, links_path,
-               noise_path] = self.radio;
+               channel_spread_db, fading_db, fading_s, receiver_spread_db, lock_db, capture_db, site_seed, network,
+               links_path, noise_path] = self.radio;
         return std::tie(hardware, gateway_radios, noise_dbm, host_delay, ifs, path_loss_exponent, shadowing_db,
                         channel_spread_db, fading_db, fading_s, receiver_spread_db, lock_db, capture_db, site_seed,
                         self.links, self.noise_trace);
