@@ -42,13 +42,13 @@ void end_row(int /*terminator*/, void* context) {
     if (!row.cells.empty() && state.wanted) state.wanted = state.take(std::move(row));
 }
 
+}  // namespace
+
 std::size_t first_line_length(std::string_view text) {
     const std::size_t end = text.find_first_of("\r\n");
     if (end == std::string_view::npos) return text.size();
     return end + (text.substr(end, 2) == "\r\n" ? 2 : 1);
 }
-
-}  // namespace
 
 std::optional<CsvFault> split_csv(std::string_view text, char separator, const std::function<bool(CsvRow&&)>& take) {
     csv_parser parser{};

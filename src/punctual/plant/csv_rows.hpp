@@ -20,6 +20,9 @@ struct CsvFault {
     std::string cause;
 };
 
+/// With its end, which is LF, CR or both.
+std::size_t first_line_length(std::string_view text);
+
 /// Hands over each row that is not empty, for as long as `take` returns true. Lines may end in LF, CR or both.
 /// Stops at a row that is longer than `limits::row_bytes`, or whose opening quote is never closed.
 std::optional<CsvFault> split_csv(std::string_view text, char separator, const std::function<bool(CsvRow&&)>& take);

@@ -5,8 +5,8 @@
 #include <fstream>
 #include <sstream>
 
+#include "punctual/plant/settings_table.hpp"
 #include "punctual/plant/sheet.hpp"
-#include "punctual/plant/toml_section.hpp"
 
 namespace punctual {
 namespace {
@@ -37,25 +37,11 @@ std::string devices_text(const fs::path& file, const Plant& grown, std::size_t f
     return text;
 }
 
-void merge(toml::table& into, const toml::table& changes) {
-    for (const auto& [key, value] : changes) {
-        if (toml::table* inner = into[key].as_table(); inner != nullptr && value.is_table()) {
-            merge(*inner, *value.as_table());
-        } else {
-            into.insert_or_assign(key, value);
-        }
-    }
-}
-
 void write_settings(const fs::path& from, const std::vector<std::string>& overrides, const Plant& given,
                     const Plant& grown, const fs::path& to) {
-    Mistakes mistakes;
-    const toml::table original = toml::parse(read_text(from / "plant.toml", mistakes).value_or(""));
-    toml::table settings = original;
-    for (const std::string& setting : overrides) merge(settings, toml::parse(setting));
-    const auto set = [&](std::string_view key, auto value) {
-        merge(settings, toml::table{{"radio", toml::table{{key, value}}}});
-    };
+    const toml::table original = settings_table(from, {});
+    toml::table settings = settings_table(from, overrides);
+    const auto set = [&](std::string_view key, auto value) { radio_table(settings).insert_or_assign(key, value); };
     if (grown.radio.gateway_radios != given.radio.gateway_radios)
         set("gateway_radios", static_cast<std::int64_t>(grown.radio.gateway_radios));
     for (const auto& [key, trace] : {std::pair{"links", given.radio.links}, {"noise_trace", given.radio.noise_trace}}) {
