@@ -26,12 +26,13 @@ protected:
         ASSERT_EQ(key_in_use, old_key);
     }
 
-    /// As a gateway sends it. A part for a gateway's absence has no key and no start.
+    /// As a gateway sends it. A part for a gateway's absence has no start, and only names the new key.
     [[nodiscard]] std::vector<Parcel> part(Duration sent_at, const std::optional<Key>& hop_key, bool starts) const {
         const ParcelKey key(device_key, epoch, challenge);
         SealedAssignment sealed{.plan = encode_plan(sample_plan(valve), timing)};
         if (hop_key) sealed.wrapped_key = key.wrap(*hop_key, edition_of(sent_at));
         if (!hop_key) sealed.absent = gateway;
+        sealed.key_name = name_of(new_key);
         const Buffer bytes = encode_assignment(sealed);
         PlanPiece piece{.version = edition_of(sent_at), .total_bytes = static_cast<std::uint16_t>(bytes.size())};
         if (starts) piece.starts_in = 0;

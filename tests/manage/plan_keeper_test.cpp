@@ -25,6 +25,7 @@ protected:
     void store(Edition edition, const std::optional<Key>& its_key, std::optional<Address> absent = {}) {
         SealedAssignment sealed{.plan = encode_plan(sample_plan(node), Timing(hardware)), .absent = absent};
         if (its_key) sealed.wrapped_key = key.wrap(*its_key, edition);
+        sealed.key_name = name_of(hop_key);
         EXPECT_TRUE(keeper.store(edition, sealed, key));
     }
     [[nodiscard]] Parcel parcel_of(const Notice& notice, const Key& tagged_with = hop_key) const {
@@ -37,6 +38,16 @@ protected:
     const ParcelKey key{Key{1}, epoch};
     PlanKeeper keeper{node, 1, hardware, epoch};
 };
+
+TEST_F(APlanKeeper, TakesAPartWithoutAKeyOnlyIfItHoldsTheKeyThatIsNamed) {
+    const Key next_key{7};
+    SealedAssignment sealed{.plan = encode_plan(sample_plan(node), Timing(hardware)), .key_name = name_of(next_key)};
+    EXPECT_FALSE(keeper.store(3, sealed, key));
+    store(2, next_key);
+    EXPECT_TRUE(keeper.store(3, sealed, key));
+    keeper.start(3, 0);
+    EXPECT_EQ(keeper.take_assignment().value().hop_key, next_key);
+}
 
 TEST_F(APlanKeeper, StartsAPartOnlyAtItsNoticeAndPassesThatOnOnce) {
     store(2, hop_key);

@@ -55,7 +55,7 @@ Courier::Courier(const PlantView& view, Joining& joining, std::size_t radios, st
 bool Courier::starts_here(const std::vector<Address>& way) const { return !way.empty() && way.back() == view_.self; }
 
 bool Courier::has_hop_key(Address device) const {
-    return std::ranges::any_of(view_.deployment.layout().standing(), [&](const Region& region) {
+    return view_.has_a_plan(device) || std::ranges::any_of(view_.deployment.layout().standing(), [&](const Region& region) {
         const Part* part = view_.deployment.find(region.planned, device);
         return part != nullptr && view_.holds(*part);
     });
@@ -230,7 +230,7 @@ Courier::Passage Courier::passage(Address device, const std::vector<Address>& wa
     const auto room_in = [&](Tick length) {
         const std::size_t body = timing_.body_bytes_in(length);
         const std::size_t bytes = std::min(body - std::min(body, bytes_for(data_overhead_bits + 1)), most_parcel_bytes);
-        return PlanPiece::room(ParcelKey::room(way.size() - 1 + Opening::as_hops * openings, bytes));
+        return ParcelKey::room(way.size() - 1 + Opening::as_hops * openings, bytes);
     };
     const std::size_t most = room_in(cycle_ticks);
     Passage passage{most};
@@ -248,7 +248,7 @@ Courier::Passage Courier::passage(Address device, const std::vector<Address>& wa
             const bool is_clear = 2 * clear >= most;
             if (hop > 0 && !link.windows.empty()) passage.windows = std::min(passage.windows, link.windows.size());
             passage.preempts |= !is_clear;
-            if (3 * longest >= most) passage.piece_bytes = std::min(passage.piece_bytes, is_clear ? clear : longest);
+            if (3 * longest >= most) passage.content_bytes = std::min(passage.content_bytes, is_clear ? clear : longest);
         }
     }
     return passage;
@@ -258,14 +258,20 @@ void Courier::load(Instant now, Branch& branch, const Part& part, Need need, int
     const std::vector<Address> way = choose_way(now, part, tries);
     const std::optional<ParcelKey> key = view_.key_of(part.node);
     SealedAssignment assignment = part.assignment;
+    const Layout& layout = view_.deployment.layout();
+    const Key& hop_key = layout.hop_key_of(part.edition());
     // A device that has been replaced since the part was made has another key.
-    if (key) assignment.wrapped_key = key->wrap(view_.deployment.layout().hop_key_of(part.edition()), part.version);
-    if (need == standing_by && has_hop_key(part.node)) assignment.wrapped_key.reset();
+    if (key) assignment.wrapped_key = key->wrap(hop_key, part.version);
+    if (hop_key == layout.hop_key.key && has_hop_key(part.node) && tries < tries_for_a_doubling) {
+        assignment.wrapped_key.reset();
+        assignment.key_name = name_of(hop_key);
+    }
     const Buffer bytes = encode_assignment(assignment);
     // A long route leaves no room for them.
     const auto openings =
         2 * way.size() < most_route_hops ? choose_openings(part.node, way) : Few<Opening, most_openings>();
-    const auto [room, preempts, windows] = starts_here(way) ? passage(part.node, way, openings.size()) : Passage();
+    const auto [contents, preempts, windows] = starts_here(way) ? passage(part.node, way, openings.size()) : Passage();
+    const std::size_t room = PlanPiece::room(contents, bytes.size() <= PlanPiece::room(contents, true));
     if (!key || room == 0 || bytes.size() >> PlanPiece::size_bits != 0) return;
     if (need == standing_by && preempts && fullness(now) > 0) return;
     branch.need = need;

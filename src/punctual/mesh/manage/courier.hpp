@@ -41,7 +41,7 @@ private:
     };
     /// What a way's windows can take.
     struct Passage {
-        std::size_t piece_bytes = 0;
+        std::size_t content_bytes = 0;
         bool preempts = false;                         ///< On some hop, each piece takes an appointment's time.
         std::size_t windows = most_repeating_windows;  ///< The fewest that take a piece, on any hop before the last.
     };

@@ -8,9 +8,7 @@
 namespace punctual::mesh {
 namespace {
 
-constexpr std::size_t piece_length_bits = 7;
-constexpr std::size_t piece_header_bits =
-    1 + plan_version_bits + 2 * PlanPiece::size_bits + piece_length_bits + 1 + byte_bits;
+constexpr std::size_t whole_piece_header_bits = 1 + plan_version_bits + 1 + byte_bits + 1;
 
 void code_gaps(FieldWriter& out, std::uint64_t codes, const std::vector<Channel>& channels) {
     constexpr std::size_t bits = LinkReport::bits_per_channel;
@@ -57,25 +55,33 @@ DeviceReport channels_follow() { return {.purpose = DeviceReport::Purpose::confi
 
 void code_piece(auto& io, auto& piece) {
     io.field(piece.version, plan_version_bits);
-    io.field(piece.total_bytes, PlanPiece::size_bits);
-    io.field(piece.offset, PlanPiece::size_bits);
-    io.list(piece.bytes, piece_length_bits, [&](auto& byte) { io.field(byte, byte_bits); });
     io.maybe(piece.starts_in, [&](auto& cycles) { io.field(cycles, byte_bits); });
+    bool is_whole = piece.total_bytes == piece.bytes.size();
+    io.field(is_whole, 1);
+    if (!is_whole) {
+        io.field(piece.total_bytes, PlanPiece::size_bits);
+        io.field(piece.offset, PlanPiece::size_bits);
+    }
+    io.rest(piece.bytes);
+    if constexpr (std::is_same_v<decltype(piece), PlanPiece&>) {
+        if (is_whole) piece.total_bytes = static_cast<std::uint16_t>(piece.bytes.size());
+    }
 }
 
 void code_assignment(auto& io, auto& assignment) {
     io.maybe(assignment.wrapped_key, [&](auto& key) {
         for (auto& byte : key) io.field(byte, byte_bits);
     });
+    if (!assignment.wrapped_key) io.field(assignment.key_name, byte_bits * sizeof(KeyName));
     io.maybe(assignment.patches, [&](auto& edition) { io.field(edition, plan_version_bits); });
-    io.maybe(assignment.absent, [&](auto& gateway) { io.field(gateway, 16); });
-    io.list(assignment.orphans, 14, [&](auto& child) {
+    io.maybe(assignment.absent, [&](auto& gateway) { io.field(gateway, Small{3}); });
+    io.list(assignment.orphans, Small{0}, [&](auto& child) {
         io.field(child.node, 16);
         io.field(child.start, Opening::start_bits);
         io.field(child.channel, Opening::channel_bits);
     });
     io.field(assignment.is_orphan, 1);
-    io.list(assignment.plan, 20, [&](auto& byte) { io.field(byte, byte_bits); });
+    io.rest(assignment.plan);
 }
 
 void code_grant(auto& io, auto& grant) {
@@ -87,8 +93,12 @@ void code_grant(auto& io, auto& grant) {
 
 }  // namespace
 
-std::size_t PlanPiece::room(std::size_t content_bytes) {
-    return content_bytes - std::min(content_bytes, bytes_for(piece_header_bits));
+std::size_t PlanPiece::room(std::size_t content_bytes, bool is_whole) {
+    return content_bytes - std::min(content_bytes, bytes_for(whole_piece_header_bits + (is_whole ? 0 : 2 * size_bits)));
+}
+
+KeyName name_of(const Key& hop_key) {
+    return static_cast<KeyName>(CmacKey(hop_key).tag(std::array<std::uint8_t, 1>{'h'}));
 }
 
 Buffer encode_contents(const DeviceReport& report, const Hardware& hardware) {

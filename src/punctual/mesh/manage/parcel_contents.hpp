@@ -55,8 +55,8 @@ struct PlanPiece {
     /// If the part has been given a start: the cycles until then from the parcel's sending, or 0 if that has passed.
     std::optional<std::uint8_t> starts_in;
 
-    /// How many of them fit in contents of this size.
-    static std::size_t room(std::size_t content_bytes);
+    /// How many bytes fit in contents of this size. A piece that is the whole part has a shorter header.
+    static std::size_t room(std::size_t content_bytes, bool is_whole = false);
     bool operator==(const PlanPiece&) const = default;
 };
 
@@ -72,9 +72,13 @@ std::optional<DeviceReport> decode_report(ByteView contents, const Hardware& har
 Buffer encode_contents(const ToDevice& contents);
 std::optional<ToDevice> decode_to_device(ByteView contents);
 
+/// Tells apart the few hop keys that a device holds, in an eighth of their size.
+using KeyName = std::uint16_t;
+KeyName name_of(const Key& hop_key);
+
 /// An `Assignment` as gateways keep and send it.
 struct SealedAssignment {
-    std::optional<Key> wrapped_key;  ///< Without one, it has the hop key of the plan that it stands by for.
+    std::optional<Key> wrapped_key;  ///< Without one, the part has the hop key that `key_name` names.
     Buffer plan;
     std::optional<Edition> patches;  ///< The edition whose part it replaces, unless it begins one.
     std::optional<Address> absent;   ///< The gateway for whose death it stands by.
@@ -82,6 +86,7 @@ struct SealedAssignment {
     /// comes with a few of its windows, or once with channel 0.
     std::vector<Opening> orphans;
     bool is_orphan = false;  ///< If so, it passes the notice to all its neighbours in the plan before.
+    KeyName key_name = 0;    ///< Only on the air.
 
     static auto fields(auto& self) {
         return std::tie(self.wrapped_key, self.plan, self.patches, self.absent, self.orphans, self.is_orphan);

@@ -7,9 +7,7 @@
 namespace punctual::mesh {
 namespace {
 
-constexpr std::size_t address_bits = 16;
 constexpr std::size_t tick_bits = std::bit_width(cycle_ticks);
-constexpr std::size_t hop_bits = 6;
 constexpr std::size_t radio_bits = std::bit_width(most_radios - 1U);
 constexpr std::size_t channel_count_bits = std::bit_width(most_appointment_channels);
 constexpr Scale channel_scale{4, 11};
@@ -20,76 +18,106 @@ constexpr Scale success_scale{4, 1.0 / 16, 1.0 / 16};
 constexpr Scale gap_scale{6};
 constexpr int ticks_per_onward_step = 10;
 
-/// Only gateways have several radios, or more than a few dozen of anything.
-struct Widths {
-    explicit Widths(bool is_gateway)
-        : radio(is_gateway ? radio_bits : 0), slots(is_gateway ? 12 : 7), routes(is_gateway ? 16 : 10) {}
-    std::size_t radio;
-    std::size_t slots;
-    std::size_t routes;
+/// Names a plan's fields for a `FieldWriter` or a `FieldReader`. Most go as their difference from the last of their
+/// kind, since a plan's size decides how long its delivery takes (journal/mesh-plan-delivery.md).
+template <class Io>
+class PlanCoder {
+public:
+    PlanCoder(Io& io, Address node, bool is_gateway, const Timing& timing)
+        : io_(io),
+          own_radio_bits_(is_gateway ? radio_bits : 0),
+          address_{{16}, 7, number(node)},
+          onward_{{9, 0, static_cast<double>((ticks_per_onward_step * timing.tick).count())}, 4} {}
+
+    void code(auto& plan) {
+        io_.field(plan.ack_power_dbm, power_);
+        io_.list(plan.links, Small{2}, [&](auto& link) { code_link(link); });
+        io_.list(plan.incoming, Small{0}, [&](auto& appointment) {
+            io_.field(appointment.child, address_);
+            io_.field(appointment.start, tick_bits);
+            io_.field(appointment.length, Small{6});
+            io_.field(appointment.radio, own_radio_bits_);
+            io_.list(appointment.channels, channel_count_bits, [&](auto& one) { io_.field(one, channel_scale); });
+        });
+        code_windows(plan.windows, Small{3}, [&](auto& window) {
+            io_.field(window.channel, channel_scale);
+            io_.field(window.radio, own_radio_bits_);
+            io_.field(window.takes_readings, 1);
+        });
+        io_.list(plan.routes, Small{0}, [&](auto& route) {
+            io_.field(route.flow, flow_);
+            code_way(route.way);
+            io_.maybe(route.detour, [&](auto& way) { code_way(way); });
+        });
+    }
+
+private:
+    /// Windows are in the order of their starts, so the more there are, the shorter the gaps between them.
+    void code_windows(auto& windows, Small count_code, const auto& each) {
+        std::size_t count = windows.size();
+        io_.field(count, count_code);
+        const Small gap_code{static_cast<std::size_t>(std::bit_width(cycle_ticks / (count + 1) / 2))};
+        Tick last = 0;
+        io_.items(windows, count, [&](auto& window) {
+            auto gap = static_cast<Tick>(window.start - last);
+            io_.field(gap, gap_code);
+            last = static_cast<Tick>(last + gap);
+            if constexpr (std::is_same_v<Io, FieldReader>) window.start = last;
+            each(window);
+        });
+    }
+
+    void code_channel(auto& use) {
+        io_.field(use.channel, channel_scale);
+        io_.field(use.power_dbm, power_);
+        io_.field(use.success, success_);
+    }
+
+    void code_link(auto& link) {
+        io_.field(link.neighbour, address_);
+        io_.maybe(link.gateway, [&](auto& group) { io_.field(group, std::bit_width(radio_groups)); });
+        io_.field(link.use, 2);
+        const bool up = link.use != Link::Use::down;
+        const std::size_t far_radio_bits = link.gateway ? radio_bits : 0;
+        if (up) io_.field(link.hops, hops_);
+        if (link.use == Link::Use::parent) {
+            io_.list(link.appointments, Small{0}, [&](auto& appointment) {
+                io_.field(appointment.start, tick_bits);
+                io_.field(appointment.length, Small{6});
+                io_.field(appointment.far_radio, far_radio_bits);
+                io_.list(appointment.channels, channel_count_bits, [&](auto& use) { code_channel(use); });
+                io_.field(appointment.onward, onward_);
+            });
+        }
+        code_windows(link.windows, Small{2}, [&](auto& window) {
+            io_.field(window.radio, own_radio_bits_);
+            io_.field(window.far_radio, far_radio_bits);
+            code_channel(window.channel);
+            Usual& longest = up ? longest_up_ : longest_down_;
+            io_.field(window.longest, longest);
+            Usual clear = longest;
+            io_.field(window.clear_length, clear);
+            if (up) io_.field(window.onward, onward_);
+        });
+    }
+
+    void code_way(auto& way) {
+        io_.field(way.next, next_);
+        io_.field(way.hops, Small{2});
+    }
+
+    Io& io_;
+    std::size_t own_radio_bits_;  ///< Only gateways have several radios.
+    Near address_;
+    Near onward_;
+    Near power_{power_scale, 0, static_cast<std::uint64_t>(-power_scale.least)};
+    Near success_{success_scale, 1, 14};
+    Near hops_{{6}, 1, 3};
+    Near flow_{{16}, 5};
+    Usual next_{{16}};
+    Usual longest_up_{gap_scale};
+    Usual longest_down_{gap_scale};
 };
-
-void code_channel(auto& io, auto& use) {
-    io.field(use.channel, channel_scale);
-    io.field(use.power_dbm, power_scale);
-    io.field(use.success, success_scale);
-}
-
-void code_link(auto& io, auto& link, Widths own, const Timing& timing) {
-    io.field(link.neighbour, address_bits);
-    io.maybe(link.gateway, [&](auto& group) { io.field(group, std::bit_width(radio_groups)); });
-    io.field(link.use, 2);
-    const bool up = link.use != Link::Use::down;
-    const std::size_t far_radio_bits = Widths(link.gateway.has_value()).radio;
-    const auto code_onward = [&](auto& slot) {
-        io.field(slot.onward, up ? 9 : 0, ticks_per_onward_step * timing.tick);
-    };
-    io.field(link.hops, up ? hop_bits : 0);
-    io.list(link.appointments, link.use == Link::Use::parent ? 5 : 0, [&](auto& appointment) {
-        io.field(appointment.start, tick_bits);
-        io.field(appointment.length, tick_bits);
-        io.field(appointment.far_radio, far_radio_bits);
-        io.list(appointment.channels, channel_count_bits, [&](auto& use) { code_channel(io, use); });
-        code_onward(appointment);
-    });
-    io.list(link.windows, 6, [&](auto& window) {
-        io.field(window.start, tick_bits);
-        io.field(window.radio, own.radio);
-        io.field(window.far_radio, far_radio_bits);
-        code_channel(io, window.channel);
-        io.field(window.clear_length, gap_scale);
-        io.field(window.longest, gap_scale);
-        code_onward(window);
-    });
-}
-
-void code_way(auto& io, auto& way) {
-    io.field(way.next, address_bits);
-    io.field(way.hops, hop_bits);
-}
-
-void code_plan(auto& io, auto& plan, Widths own, const Timing& timing) {
-    io.field(plan.ack_power_dbm, power_scale);
-    io.list(plan.links, own.slots + 1, [&](auto& link) { code_link(io, link, own, timing); });
-    io.list(plan.incoming, own.slots, [&](auto& appointment) {
-        io.field(appointment.child, address_bits);
-        io.field(appointment.start, tick_bits);
-        io.field(appointment.length, tick_bits);
-        io.field(appointment.radio, own.radio);
-        io.list(appointment.channels, channel_count_bits, [&](auto& channel) { io.field(channel, channel_scale); });
-    });
-    io.list(plan.windows, own.slots, [&](auto& window) {
-        io.field(window.start, tick_bits);
-        io.field(window.channel, channel_scale);
-        io.field(window.radio, own.radio);
-        io.field(window.takes_readings, 1);
-    });
-    io.list(plan.routes, own.routes, [&](auto& route) {
-        io.field(route.flow, address_bits);
-        code_way(io, route.way);
-        io.maybe(route.detour, [&](auto& way) { code_way(io, way); });
-    });
-}
 
 /// The scheduler's checker has passed the plan, but with a gateway's idea of this node's radios. Any channel will do,
 /// since the plant's may have changed.
@@ -118,7 +146,7 @@ Buffer encode_plan(const NodePlan& plan, const Timing& timing) {
     FieldWriter out(bytes);
     const bool is_gateway = plan.links.empty() || plan.links.front().use == Link::Use::down;
     out.field(is_gateway, 1);
-    code_plan(out, plan, Widths(is_gateway), timing);
+    PlanCoder(out, plan.node, is_gateway, timing).code(plan);
     out.finish();
     return bytes;
 }
@@ -128,7 +156,7 @@ std::optional<NodePlan> decode_plan(ByteView bytes, Address node, std::size_t ra
     bool is_gateway = false;
     in.field(is_gateway, 1);
     NodePlan plan{.node = node};
-    code_plan(in, plan, Widths(is_gateway), Timing(hardware));
+    PlanCoder(in, node, is_gateway, Timing(hardware)).code(plan);
     if (!in.finished() || !can_follow(plan, radios)) return std::nullopt;
     return plan;
 }

@@ -43,6 +43,12 @@ const PlanKeeper::Held* PlanKeeper::find(Edition edition) const {
     return found != held_.end() ? &found->second : nullptr;
 }
 
+std::optional<Key> PlanKeeper::find_key(KeyName name) const {
+    const auto found =
+        std::ranges::find_if(held_, [&](const auto& entry) { return name_of(entry.second.hop_key) == name; });
+    return found != held_.end() ? std::optional(found->second.hop_key) : std::nullopt;
+}
+
 bool PlanKeeper::holds(PlanVersion version) const {
     return std::ranges::any_of(held_, [&](const auto& entry) { return entry.second.version == version; });
 }
@@ -69,10 +75,10 @@ bool PlanKeeper::store(PlanVersion version, const SealedAssignment& sealed, cons
     const Held* before = find(edition);
     if (before != nullptr && before->version >= version) return false;
     const std::optional<NodePlan> plan = decode_plan(sealed.plan, self_, radios_, hardware_);
-    const auto earlier = held_.lower_bound(edition);
-    if (!plan || (!sealed.wrapped_key && earlier == held_.begin())) return false;
-    const Held* base = find(running_) != nullptr || sealed.wrapped_key ? find(running_) : &std::prev(earlier)->second;
-    Held held{version, sealed, sealed.wrapped_key ? key.wrap(*sealed.wrapped_key, version) : base->hop_key};
+    const std::optional<Key> hop_key =
+        sealed.wrapped_key ? key.wrap(*sealed.wrapped_key, version) : find_key(sealed.key_name);
+    if (!plan || !hop_key) return false;
+    Held held{version, sealed, *hop_key};
     if (std::ranges::count(retired_keys_, held.hop_key) > 0) return false;
     if (before != nullptr) {
         held.came_after = before->came_after;

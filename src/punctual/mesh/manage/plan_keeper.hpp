@@ -66,6 +66,7 @@ private:
     };
 
     [[nodiscard]] const Held* find(Edition edition) const;
+    [[nodiscard]] std::optional<Key> find_key(KeyName name) const;
     [[nodiscard]] bool is_in_use(Edition edition) const;
     /// The plan that a standby plan stands in for. It is not the running one if the node has missed another's end.
     [[nodiscard]] Edition ran_when_made(Edition edition) const;
