@@ -20,16 +20,13 @@ constexpr std::size_t most_useful_radios = 4;
 // a gateway's radios, and of each of its neighbours. More is no quicker, since pieces then queue up and contend
 // (journal/mesh-changing-plans.md).
 constexpr double gateway_share = 0.08;
-constexpr double branch_share = 0.06;
-/// Where pieces take an appointment's time, it is always the same one's.
-constexpr double preempting_branch_share = 0.02;
+constexpr double branch_share = 0.05;
 /// Those shares fall to this part of themselves, as frames come to fill `full_traffic` of the gateway's time.
 constexpr double pace_when_full = 0.25;
 constexpr double light_traffic = 0.1;
 constexpr double full_traffic = 0.3;
-/// A whole plan's fall further, and standby plans then wait. At full pace they cost a calm Marrowind with two radios a
-/// tenth of its commands.
-constexpr double whole_plan_pace_when_full = 0.05;
+/// Standby plans may never be needed, so their shares fall further.
+constexpr double standby_pace_when_full = 0.05;
 /// While devices are without a plan that works, speed gains more than it costs.
 constexpr double hurried_pace = 5;
 /// Of a bypass's best channel. Parcels contend on any channel, and over a weaker link they only hold up the others.
@@ -55,10 +52,11 @@ Courier::Courier(const PlantView& view, Joining& joining, std::size_t radios, st
 bool Courier::starts_here(const std::vector<Address>& way) const { return !way.empty() && way.back() == view_.self; }
 
 bool Courier::has_hop_key(Address device) const {
-    return view_.has_a_plan(device) || std::ranges::any_of(view_.deployment.layout().standing(), [&](const Region& region) {
-        const Part* part = view_.deployment.find(region.planned, device);
-        return part != nullptr && view_.holds(*part);
-    });
+    return view_.has_a_plan(device) ||
+           std::ranges::any_of(view_.deployment.layout().standing(), [&](const Region& region) {
+               const Part* part = view_.deployment.find(region.planned, device);
+               return part != nullptr && view_.holds(*part);
+           });
 }
 
 /// The way that is in force has slots. An orphan is reached from its parent in the edition.
@@ -247,8 +245,8 @@ Courier::Passage Courier::passage(Address device, const std::vector<Address>& wa
             // Many small pieces on every hop would cost more than pre-emption or contention on one.
             const bool is_clear = 2 * clear >= most;
             if (hop > 0 && !link.windows.empty()) passage.windows = std::min(passage.windows, link.windows.size());
-            passage.preempts |= !is_clear;
-            if (3 * longest >= most) passage.content_bytes = std::min(passage.content_bytes, is_clear ? clear : longest);
+            if (3 * longest >= most)
+                passage.content_bytes = std::min(passage.content_bytes, is_clear ? clear : longest);
         }
     }
     return passage;
@@ -270,12 +268,10 @@ void Courier::load(Instant now, Branch& branch, const Part& part, Need need, int
     // A long route leaves no room for them.
     const auto openings =
         2 * way.size() < most_route_hops ? choose_openings(part.node, way) : Few<Opening, most_openings>();
-    const auto [contents, preempts, windows] = starts_here(way) ? passage(part.node, way, openings.size()) : Passage();
+    const auto [contents, windows] = starts_here(way) ? passage(part.node, way, openings.size()) : Passage();
     const std::size_t room = PlanPiece::room(contents, bytes.size() <= PlanPiece::room(contents, true));
     if (!key || room == 0 || bytes.size() >> PlanPiece::size_bits != 0) return;
-    if (need == standing_by && preempts && fullness(now) > 0) return;
     branch.need = need;
-    branch.preempts = preempts;
     branch.windows = windows;
     PlanPiece piece{.version = part.version, .total_bytes = static_cast<std::uint16_t>(bytes.size())};
     if (const std::optional<std::size_t> place = view_.deployment.region_of(part.node); place && need == in_force) {
@@ -308,9 +304,7 @@ void Courier::send_grant(Instant now, Address device, const Grant& grant) {
 Instant Courier::Branch::due_at(Need wanted) const {
     const std::set<Delivery>& queue = queues.at(wanted);
     if (!pieces.empty() && need == wanted) return rests_until;
-    return queue.empty()
-               ? never
-               : std::max({queue.begin()->due, rests_until, wanted == standing_by ? stands_back_until : rests_until});
+    return queue.empty() ? never : std::max(queue.begin()->due, rests_until);
 }
 
 /// Pieces would pile up before that relay, and keep its own from it. One that has had several tries may be dead.
@@ -325,12 +319,7 @@ bool Courier::awaits_relay(Instant now, const std::set<Delivery>& queue, Address
 void Courier::serve(Instant now, Branch& branch, Need need) {
     const bool is_beside_a_plan = !view_.deployment.layout().regions.empty();
     const double pace = (need <= urgent ? hurried_pace : 1) *
-                        std::pow(need == in_force ? pace_when_full : whole_plan_pace_when_full, fullness(now));
-    if (need == standing_by && fullness(now) == 1) {
-        if (branch.need == standing_by) branch.pieces.clear();
-        branch.stands_back_until = now + retry_gap * timing_.cycle();
-        return;
-    }
+                        std::pow(need == standing_by ? standby_pace_when_full : pace_when_full, fullness(now));
     if (branch.pieces.empty()) {
         std::set<Delivery>& queue = branch.queues.at(need);
         Delivery delivery = queue.extract(queue.begin()).value();
@@ -362,7 +351,7 @@ void Courier::serve(Instant now, Branch& branch, Need need) {
     const std::optional<std::size_t> region = view_.deployment.region_of(view_.self);
     const std::size_t sharers = region ? view_.deployment.layout().regions[*region].members.gateways.size() : 1;
     rests_until_ = now + scaled(slot, 1 / (pace * gateway_share)) * sharers / radios_;
-    branch.rests_until = now + scaled(slot, 1 / (pace * (branch.preempts ? preempting_branch_share : branch_share)));
+    branch.rests_until = now + scaled(slot, 1 / (pace * branch_share));
     // A relay gets a piece into about every other window. The rest would queue up there, and then contend.
     branch.rests_until =
         std::max<Instant>(branch.rests_until, now + 2 * timing_.cycle() / static_cast<int>(branch.windows));

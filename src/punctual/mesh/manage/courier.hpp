@@ -42,7 +42,6 @@ private:
     /// What a way's windows can take.
     struct Passage {
         std::size_t content_bytes = 0;
-        bool preempts = false;                         ///< On some hop, each piece takes an appointment's time.
         std::size_t windows = most_repeating_windows;  ///< The fewest that take a piece, on any hop before the last.
     };
     /// What goes through one of the gateway's neighbours.
@@ -50,10 +49,8 @@ private:
         std::array<std::set<Delivery>, needs> queues;
         std::deque<Parcel> pieces;  ///< The rest of the part that is being sent.
         Need need = in_force;       ///< Of that part.
-        bool preempts = false;      ///< Likewise.
         std::size_t windows = 1;    ///< Likewise.
         Instant rests_until = Instant::min();
-        Instant stands_back_until = Instant::min();  ///< With standby plans.
 
         [[nodiscard]] Instant due_at(Need wanted) const;
     };

@@ -224,6 +224,20 @@ void Dispatcher::on_regions(Instant now, std::uint64_t id, const std::vector<Mem
     send_orders(now, round, std::move(jobs));
 }
 
+Address Dispatcher::least_busy(Address preferred) const {
+    std::map<Address, int> waiting;
+    for (const auto& [id, round] : rounds_) {
+        if (round.jobs.empty()) ++waiting[view_.self];
+        for (const Job& job : round.jobs) {
+            if (job.maker && !job.plans) ++waiting[*job.maker];
+        }
+    }
+    for (const PlannedGateway& gateway : view_.ready) {
+        if (waiting[gateway.address] < waiting[preferred]) preferred = gateway.address;
+    }
+    return preferred;
+}
+
 void Dispatcher::send_orders(Instant now, Round& round, std::vector<Job> jobs) {
     round.jobs = std::move(jobs);
     for (std::uint32_t place = 0; place < round.jobs.size(); ++place) {
@@ -237,7 +251,8 @@ void Dispatcher::send_orders(Instant now, Round& round, std::vector<Job> jobs) {
             if (const Part* part = view_.deployment.find(node))
                 order.running.push_back({node, part->parent, part->assignment.plan});
         }
-        ports_.order(job.region.members.gateways.front().address, {round.id, place}, std::move(order));
+        job.maker = least_busy(job.region.members.gateways.front().address);
+        ports_.order(*job.maker, {round.id, place}, std::move(order));
     }
     issue_if_complete(now, round);
 }

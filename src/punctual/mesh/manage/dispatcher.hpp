@@ -11,7 +11,7 @@
 
 namespace punctual::mesh {
 
-/// Decides when regions need new plans, has each region's own gateway make one, and issues them together. When there is
+/// Decides when regions need new plans, shares the work among the gateways, and issues them together. When there is
 /// nothing else to do, it makes a standby plan for each gateway's death.
 ///
 /// Only the first of the gateways that are ready does this. That needs no agreement: should two do it at once, each
@@ -69,6 +69,8 @@ private:
     std::vector<Job> find_jobs(const std::vector<Repairs::Need>& needs, bool may_replace);
     [[nodiscard]] PlanOrder order_for(Instant now, const Round& round, const Members& members) const;
     Round& begin_round(Instant now);
+    /// The gateway with the fewest plans to make. This one also divides regions.
+    [[nodiscard]] Address least_busy(Address preferred) const;
     void send_orders(Instant now, Round& round, std::vector<Job> jobs);
     void issue_if_complete(Instant now, const Round& round);
 

@@ -22,6 +22,7 @@ struct Round {
         Work work = Work::none;
         bool is_urgent = false;  ///< As in `Change`.
         std::optional<std::vector<EncodedPlan>> plans;
+        std::optional<Address> maker;  ///< The gateway that has been sent the order.
     };
 
     std::uint64_t id = 0;

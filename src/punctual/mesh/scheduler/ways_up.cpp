@@ -1,6 +1,7 @@
 #include "punctual/mesh/scheduler/ways_up.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 namespace punctual::mesh::scheduler {
@@ -79,6 +80,12 @@ std::vector<Candidate> candidates(Draft& draft, RadioIndex device, const PerTick
     }
     std::ranges::sort(found);
     return found;
+}
+
+std::size_t subtree_size(const Draft& draft, RadioIndex device) {
+    std::size_t size = 1;
+    for (const RadioIndex child : draft.radios[device].children) size += subtree_size(draft, child);
+    return size;
 }
 
 int window_bits(const DraftRadio& radio) {
@@ -189,8 +196,11 @@ void size_parent_links(Draft& draft, RadioIndex device) {
 
     DraftLink& down = draft.link(up.to, device, Link::Use::down);
     down.essential_bits = std::max(down.essential_bits, SlotSizes::parcel_bits);
-    // A second window has another channel, so that one fade does not cut a subtree off from its parcels.
-    down.wanted_windows = std::max(down.wanted_windows, radio.children.empty() ? 1 : 2);
+    // A second window has another channel, so that one fade does not cut a subtree off from its parcels. A large
+    // subtree's plans all pass this link, so each doubling from 16 devices on earns one more.
+    const int for_plans = static_cast<int>(std::bit_width(subtree_size(draft, device))) - 2;
+    down.wanted_windows = std::max({down.wanted_windows, radio.children.empty() ? 1 : 2, for_plans});
+    if (down.needs.urgent_bits == 0) down.needs.urgent_bits = SlotSizes::most_bits;
 }
 
 void add_other_ways_up(Draft& draft, std::span<const RadioIndex> devices) {
