@@ -5,6 +5,8 @@ namespace {
 
 /// A grant should arrive within a second, so a parcel that has waited for half of that had better contend.
 constexpr int patience_cycles = 15;
+/// Pieces of plans queue for a few windows. Four in five of their tries fail when they contend, and spoil other slots.
+constexpr int piece_patience_cycles = 60;
 constexpr int most_tries = 2 * failures_to_break;
 
 }  // namespace
@@ -15,7 +17,9 @@ bool ParcelQueue::Held::may_take(const LinkState& link) const {
 }
 
 bool ParcelQueue::push(Instant now, const Parcel& parcel, std::span<const LinkState> links, const Timing& timing) {
-    const Held held{parcel, now, now + patience_cycles * timing.cycle(), 1 + encoded_bits(parcel)};
+    const std::size_t bits = encoded_bits(parcel);
+    const bool is_piece = parcel.direction == Direction::down && bytes_for(bits) > small_parcel_bytes;
+    const Held held{parcel, now, now + (is_piece ? piece_patience_cycles : patience_cycles) * timing.cycle(), 1 + bits};
     const std::size_t bytes = bytes_for(data_overhead_bits + held.bits);
     const auto has_room = [&](const LinkState& link) {
         if (!held.may_take(link) || (link.is_broken() && now < link.retry_at()) || link.plan.use == Link::Use::rescue)

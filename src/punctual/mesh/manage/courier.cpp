@@ -21,14 +21,19 @@ constexpr std::size_t most_useful_radios = 4;
 // (journal/mesh-changing-plans.md).
 constexpr double gateway_share = 0.08;
 constexpr double branch_share = 0.05;
-/// Those shares fall to this part of themselves, as frames come to fill `full_traffic` of the gateway's time.
-constexpr double pace_when_full = 0.25;
+/// Multiplies those shares. It slides from `calm` to `full` as frames come to fill `full_traffic` of a gateway's time.
+struct Pace {
+    double calm = 1;
+    double full = 1;
+};
+/// By `Courier::Need`. While devices lack a plan that works, speed gains more than it costs. But full gateways have no
+/// room for a dead one's cell, and plans that only stand by may never be needed.
+constexpr std::array<Pace, 5> paces{{{5, 1.25}, {5, 1.25}, {5, 0.25}, {1, 0.25}, {1, 0.05}}};
 constexpr double light_traffic = 0.1;
 constexpr double full_traffic = 0.3;
-/// Standby plans may never be needed, so their shares fall further.
-constexpr double standby_pace_when_full = 0.05;
-/// While devices are without a plan that works, speed gains more than it costs.
-constexpr double hurried_pace = 5;
+/// A relay holds as many pieces as the most.
+constexpr std::size_t least_credit = 4;
+constexpr std::size_t most_credit = 16;
 /// Of a bypass's best channel. Parcels contend on any channel, and over a weaker link they only hold up the others.
 constexpr double bypass_margin_db = 9;
 /// In a larger plant, a cell's parts would spoil too many slots if they all contended.
@@ -121,7 +126,10 @@ void Courier::list_deliveries(Instant now) {
     for (const Change& change : view_.deployment.layout().changes) {
         if (change.kind == Change::Kind::comeback || !view_.deployment.layout().allows(change)) continue;
         if (change.kind == Change::Kind::next && !view_.wants(change)) continue;
-        const Need need = !view_.wants(change) ? standing_by : change.is_urgent ? urgent : next;
+        const Need need = !view_.wants(change) ? standing_by
+                          : change.absent      ? fallback
+                          : change.is_urgent   ? urgent
+                                               : next;
         for (const Region& region : change.regions) list(region, need);
     }
 }
@@ -224,14 +232,14 @@ bool Courier::is_settled(Instant now, Address device) const {
 }
 
 /// A piece that is too long for a link's windows would have to contend.
-Courier::Passage Courier::passage(Address device, const std::vector<Address>& way, std::size_t openings) const {
+std::size_t Courier::content_room(Address device, const std::vector<Address>& way, std::size_t openings) const {
     const auto room_in = [&](Tick length) {
         const std::size_t body = timing_.body_bytes_in(length);
         const std::size_t bytes = std::min(body - std::min(body, bytes_for(data_overhead_bits + 1)), most_parcel_bytes);
         return ParcelKey::room(way.size() - 1 + Opening::as_hops * openings, bytes);
     };
     const std::size_t most = room_in(cycle_ticks);
-    Passage passage{most};
+    std::size_t room = most;
     for (std::size_t hop = 0; hop < way.size(); ++hop) {
         const std::optional<NodePlan> plan = plan_of(way[hop]);
         for (const Link& link : plan ? std::span(plan->links) : std::span<const Link>()) {
@@ -243,13 +251,27 @@ Courier::Passage Courier::passage(Address device, const std::vector<Address>& wa
                 longest = std::max(longest, room_in(window.longest));
             }
             // Many small pieces on every hop would cost more than pre-emption or contention on one.
-            const bool is_clear = 2 * clear >= most;
-            if (hop > 0 && !link.windows.empty()) passage.windows = std::min(passage.windows, link.windows.size());
-            if (3 * longest >= most)
-                passage.content_bytes = std::min(passage.content_bytes, is_clear ? clear : longest);
+            if (3 * longest >= most) room = std::min(room, 2 * clear >= most ? clear : longest);
         }
     }
-    return passage;
+    return room;
+}
+
+bool Courier::has_credit(Instant now, Branch& branch) const {
+    std::size_t pieces = 0;
+    std::erase_if(branch.flights, [&](const Flight& flight) {
+        const Part* part = view_.deployment.find(flight.edition, flight.device);
+        if (part == nullptr || view_.holds(*part)) {
+            branch.credit = std::min(branch.credit + 1, most_credit);
+        } else if (now >= flight.lost_at) {
+            branch.credit = std::max(branch.credit / 2, least_credit);
+        } else {
+            pieces += flight.pieces;
+            return false;
+        }
+        return true;
+    });
+    return pieces < branch.credit;
 }
 
 void Courier::load(Instant now, Branch& branch, const Part& part, Need need, int tries) {
@@ -268,11 +290,10 @@ void Courier::load(Instant now, Branch& branch, const Part& part, Need need, int
     // A long route leaves no room for them.
     const auto openings =
         2 * way.size() < most_route_hops ? choose_openings(part.node, way) : Few<Opening, most_openings>();
-    const auto [contents, windows] = starts_here(way) ? passage(part.node, way, openings.size()) : Passage();
+    const std::size_t contents = starts_here(way) ? content_room(part.node, way, openings.size()) : 0;
     const std::size_t room = PlanPiece::room(contents, bytes.size() <= PlanPiece::room(contents, true));
     if (!key || room == 0 || bytes.size() >> PlanPiece::size_bits != 0) return;
     branch.need = need;
-    branch.windows = windows;
     PlanPiece piece{.version = part.version, .total_bytes = static_cast<std::uint16_t>(bytes.size())};
     if (const std::optional<std::size_t> place = view_.deployment.region_of(part.node); place && need == in_force) {
         const std::int64_t start = view_.deployment.layout().regions[*place].notice.start_cycle;
@@ -318,9 +339,9 @@ bool Courier::awaits_relay(Instant now, const std::set<Delivery>& queue, Address
 
 void Courier::serve(Instant now, Branch& branch, Need need) {
     const bool is_beside_a_plan = !view_.deployment.layout().regions.empty();
-    const double pace = (need <= urgent ? hurried_pace : 1) *
-                        std::pow(need == standing_by ? standby_pace_when_full : pace_when_full, fullness(now));
+    const double pace = paces.at(need).calm * std::pow(paces.at(need).full / paces.at(need).calm, fullness(now));
     if (branch.pieces.empty()) {
+        if (is_beside_a_plan && !has_credit(now, branch)) return void(branch.rests_until = now + timing_.cycle() / 2);
         std::set<Delivery>& queue = branch.queues.at(need);
         Delivery delivery = queue.extract(queue.begin()).value();
         const Part* part = view_.deployment.find(delivery.edition, delivery.device);
@@ -335,9 +356,13 @@ void Courier::serve(Instant now, Branch& branch, Need need) {
         }
         load(now, branch, *part, need, delivery.tries);
         const int doublings = std::min(delivery.tries++ / tries_for_a_doubling, most_retry_doublings);
-        delivery.due = now + (retry_gap << doublings) * timing_.cycle() * (need > urgent && is_beside_a_plan ? 3 : 1);
+        delivery.due = now + (retry_gap << doublings) * timing_.cycle() * (need > fallback && is_beside_a_plan ? 3 : 1);
         queue.insert(delivery);
         if (branch.pieces.empty()) return;
+        if (is_beside_a_plan) {
+            branch.flights.push_back(
+                {delivery.edition, delivery.device, branch.pieces.size(), now + retry_gap * timing_.cycle()});
+        }
     }
     const Duration slot = timing_.slot_ticks(bytes_for(encoded_bits(branch.pieces.front()))) * timing_.tick;
     joining_.send(now, branch.pieces.front());
@@ -352,22 +377,19 @@ void Courier::serve(Instant now, Branch& branch, Need need) {
     const std::size_t sharers = region ? view_.deployment.layout().regions[*region].members.gateways.size() : 1;
     rests_until_ = now + scaled(slot, 1 / (pace * gateway_share)) * sharers / radios_;
     branch.rests_until = now + scaled(slot, 1 / (pace * branch_share));
-    // A relay gets a piece into about every other window. The rest would queue up there, and then contend.
-    branch.rests_until =
-        std::max<Instant>(branch.rests_until, now + 2 * timing_.cycle() / static_cast<int>(branch.windows));
 }
 
 void Courier::run(Instant now) {
     if (now >= list_at_) list_deliveries(now);
     while (now >= std::max(due_at_, rests_until_)) {
-        const std::size_t most_backlog = view_.deployment.layout().regions.empty() ? most_backlog_for_a_radio : 1;
-        if (joining_.backlog() > most_backlog * radios_) return void(rests_until_ = now + timing_.cycle() / 3);
+        if (joining_.backlog() > most_backlog_for_a_radio * radios_)
+            return void(rests_until_ = now + timing_.cycle() / 3);
         Branch* chosen = nullptr;
         // The branch with the most to do takes longest, so it goes first.
         std::pair<Need, std::ptrdiff_t> order{needs, 0};
         due_at_ = never;
         for (auto& [neighbour, branch] : branches_) {
-            for (const Need need : {in_force, urgent, next, standing_by}) {
+            for (const Need need : {in_force, urgent, fallback, next, standing_by}) {
                 due_at_ = std::min(due_at_, branch.due_at(need));
                 const std::pair own{need, -std::ssize(branch.queues.at(need))};
                 if (now >= branch.due_at(need) && own < order) std::tie(chosen, order) = std::pair(&branch, own);

@@ -26,8 +26,8 @@ public:
     [[nodiscard]] Instant next_wakeup() const;
 
 private:
-    /// In the order in which they are served.
-    enum Need : std::uint8_t { in_force, urgent, next, standing_by, needs };
+    /// In the order in which they are served. A `fallback` is the standby plan of a gateway that has died.
+    enum Need : std::uint8_t { in_force, urgent, fallback, next, standing_by, needs };
     struct Delivery {
         Instant due;
         Edition edition = 0;
@@ -39,17 +39,21 @@ private:
 
         auto operator<=>(const Delivery&) const = default;
     };
-    /// What a way's windows can take.
-    struct Passage {
-        std::size_t content_bytes = 0;
-        std::size_t windows = most_repeating_windows;  ///< The fewest that take a piece, on any hop before the last.
+    /// A part that has been sent, and is neither confirmed nor given up.
+    struct Flight {
+        Edition edition = 0;
+        Address device{};
+        std::size_t pieces = 0;
+        Instant lost_at;
     };
     /// What goes through one of the gateway's neighbours.
     struct Branch {
         std::array<std::set<Delivery>, needs> queues;
         std::deque<Parcel> pieces;  ///< The rest of the part that is being sent.
         Need need = in_force;       ///< Of that part.
-        std::size_t windows = 1;    ///< Likewise.
+        std::vector<Flight> flights;
+        /// How many pieces may be in flight. As TCP's window, it grows with each success and halves at a loss.
+        std::size_t credit = 8;
         Instant rests_until = Instant::min();
 
         [[nodiscard]] Instant due_at(Need wanted) const;
@@ -61,7 +65,8 @@ private:
     void serve(Instant now, Branch& branch, Need need);
     void load(Instant now, Branch& branch, const Part& part, Need need, int tries);
     [[nodiscard]] std::optional<NodePlan> plan_of(Address node) const;
-    [[nodiscard]] Passage passage(Address device, const std::vector<Address>& way, std::size_t openings) const;
+    [[nodiscard]] std::size_t content_room(Address device, const std::vector<Address>& way, std::size_t openings) const;
+    bool has_credit(Instant now, Branch& branch) const;
     Few<Opening, most_openings> choose_openings(Address device, const std::vector<Address>& way);
     [[nodiscard]] bool is_settled(Instant now, Address device) const;
     std::vector<Address> choose_way(Instant now, const Part& part, int tries);
