@@ -212,7 +212,10 @@ void Dispatcher::on_regions(Instant now, std::uint64_t id, const std::vector<Mem
     std::vector<Job> jobs;
     jobs.reserve(regions.size());
     const auto can_run = [&](const Region& region) { return view_.can_run(region); };
-    const bool is_urgent = round.absent || round.redrawn.empty() || !std::ranges::all_of(round.redrawn, can_run);
+    std::ptrdiff_t added_gateways = 0;
+    for (const Members& members : regions) added_gateways += std::ssize(members.gateways);
+    for (const Region& region : round.redrawn) added_gateways -= std::ssize(region.members.gateways);
+    const bool is_urgent = round.absent || added_gateways > 0 || !std::ranges::all_of(round.redrawn, can_run);
     for (const Members& members : regions) {
         // A region that keeps its members keeps its plan, so that one gateway's fate leaves distant cells alone.
         const auto kept = std::ranges::find_if(round.redrawn, [&](const Region& region) {
