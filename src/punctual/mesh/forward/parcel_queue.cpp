@@ -22,8 +22,8 @@ bool ParcelQueue::push(Instant now, const Parcel& parcel, std::span<const LinkSt
     const Held held{parcel, now, now + (is_piece ? piece_patience_cycles : patience_cycles) * timing.cycle(), 1 + bits};
     const std::size_t bytes = bytes_for(data_overhead_bits + held.bits);
     const auto has_room = [&](const LinkState& link) {
-        if (!held.may_take(link) || (link.is_broken() && now < link.retry_at()) || link.plan.use == Link::Use::rescue)
-            return false;
+        const bool rests = link.is_broken() && now < link.retry_at() && !parcel.keeps_to_slots;
+        if (!held.may_take(link) || rests || link.plan.use == Link::Use::rescue) return false;
         const auto in_window = [&](const LinkState::WindowState& window) {
             return (link.goes_down() ? window.most_bytes : window.clear_bytes) >= bytes;
         };
@@ -31,7 +31,8 @@ bool ParcelQueue::push(Instant now, const Parcel& parcel, std::span<const LinkSt
         return std::ranges::any_of(link.windows, in_window) ||
                std::ranges::any_of(link.plan.appointments, in_appointment);
     };
-    if (items_.size() >= capacity_ || std::ranges::none_of(links, has_room)) return false;
+    if (std::ranges::none_of(links, has_room)) return false;
+    if (items_.size() >= capacity_) return parcel.keeps_to_slots;
     // Parcels are large and come in bursts, so the queue keeps room only for those that it has.
     items_.reserve(items_.size() + 1);
     items_.push_back(held);
@@ -55,8 +56,9 @@ void ParcelQueue::finish(std::size_t radio, bool delivered) {
 }
 
 std::optional<Parcel> ParcelQueue::take_failed(Instant now) {
-    const auto failed = std::ranges::find_if(
-        items_, [&](const Held& held) { return held.radio == Queued::waiting && now >= held.until; });
+    const auto has_failed = [&](const Held& held) { return held.radio == Queued::waiting && now >= held.until; };
+    std::erase_if(items_, [&](const Held& held) { return held.parcel.keeps_to_slots && has_failed(held); });
+    const auto failed = std::ranges::find_if(items_, has_failed);
     if (failed == items_.end()) return std::nullopt;
     const Parcel parcel = failed->parcel;
     items_.erase(failed);

@@ -24,7 +24,7 @@ public:
 
     explicit ParcelQueue(std::size_t capacity) : capacity_(capacity) {}
 
-    /// False if it is full, or if none of the links works and has a slot that is long enough.
+    /// False if the parcel must contend: the queue is full, or no link works and has a slot that is long enough.
     bool push(Instant now, const Parcel& parcel, std::span<const LinkState> links, const Timing& timing);
     void pack(const Slot& slot, Packer& packer);
     void finish(std::size_t radio, bool delivered);

@@ -16,6 +16,9 @@ constexpr std::size_t opening_bits = address_bits + Opening::start_bits + Openin
 static_assert(opening_bits + openings_bits <= Opening::as_hops * address_bits &&
               cycle_ticks >> Opening::start_bits == 0);
 
+/// An empty list of them stands for `keeps_to_slots`.
+bool lists_openings(const Parcel& parcel) { return !parcel.openings.empty() || parcel.keeps_to_slots; }
+
 bool fits(const Parcel& parcel) {
     return bytes_for(encoded_bits(parcel)) <= most_parcel_bytes && parcel.hops <= most_route_hops &&
            parcel.route.size() <= most_route_hops;
@@ -24,7 +27,7 @@ bool fits(const Parcel& parcel) {
 }  // namespace
 
 std::size_t encoded_bits(const Parcel& parcel) {
-    const std::size_t openings = parcel.openings.empty() ? 0 : openings_bits + opening_bits * parcel.openings.size();
+    const std::size_t openings = lists_openings(parcel) ? openings_bits + opening_bits * parcel.openings.size() : 0;
     return header_bits + openings + address_bits * parcel.route.size() + byte_bits * parcel.sealed.size();
 }
 
@@ -40,8 +43,8 @@ void put_parcel(BitWriter& out, const Parcel& parcel) {
     out.put_flag(parcel.is_for_planless);
     out.put(down ? parcel.route.size() : parcel.hops, hop_bits);
     for (const Address relay : parcel.route) out.put(number(relay), address_bits);
-    out.put_flag(!parcel.openings.empty());
-    if (!parcel.openings.empty()) out.put(parcel.openings.size(), openings_bits);
+    out.put_flag(lists_openings(parcel));
+    if (lists_openings(parcel)) out.put(parcel.openings.size(), openings_bits);
     for (const Opening& opening : parcel.openings) {
         out.put(number(opening.node), address_bits);
         out.put(opening.start, Opening::start_bits);
@@ -61,7 +64,7 @@ bool take_parcel(BitReader& in, Parcel& parcel) {
     for (Address& relay : parcel.route) relay = in.take<Address>(address_bits);
     if (in.take_flag()) {
         parcel.openings.resize(in.take(openings_bits));
-        if (parcel.openings.empty()) return false;
+        parcel.keeps_to_slots = parcel.openings.empty();
     }
     for (Opening& opening : parcel.openings)
         opening = {in.take<Address>(address_bits), in.take<Tick>(Opening::start_bits),

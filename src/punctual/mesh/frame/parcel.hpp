@@ -49,6 +49,9 @@ struct Parcel {
     Bytes<most_parcel_bytes> sealed;       ///< Under the device's own key.
     bool is_for_planless = false;          ///< Going down. Its device opens no windows, so the last hop contends.
     Few<Opening, most_openings> openings;  ///< Going down.
+    /// Going down, and only without openings. It can wait for its sender's next try, so it never leaves a planned link
+    /// to contend. The flag takes at most as much of a parcel as a hop of a route.
+    bool keeps_to_slots = false;
     /// Going up, and not on the air: its first hop avoids the usual neighbours, whose radios may acknowledge what their
     /// hosts never get.
     bool goes_round = false;

@@ -232,11 +232,11 @@ bool Courier::is_settled(Instant now, Address device) const {
 }
 
 /// A piece that is too long for a link's windows would have to contend.
-std::size_t Courier::content_room(Address device, const std::vector<Address>& way, std::size_t openings) const {
+std::size_t Courier::content_room(Address device, const std::vector<Address>& way, std::size_t header_hops) const {
     const auto room_in = [&](Tick length) {
         const std::size_t body = timing_.body_bytes_in(length);
         const std::size_t bytes = std::min(body - std::min(body, bytes_for(data_overhead_bits + 1)), most_parcel_bytes);
-        return ParcelKey::room(way.size() - 1 + Opening::as_hops * openings, bytes);
+        return ParcelKey::room(way.size() - 1 + header_hops, bytes);
     };
     const std::size_t most = room_in(cycle_ticks);
     std::size_t room = most;
@@ -290,7 +290,9 @@ void Courier::load(Instant now, Branch& branch, const Part& part, Need need, int
     // A long route leaves no room for them.
     const auto openings =
         2 * way.size() < most_route_hops ? choose_openings(part.node, way) : Few<Opening, most_openings>();
-    const std::size_t contents = starts_here(way) ? content_room(part.node, way, openings.size()) : 0;
+    const bool keeps_to_slots = need == standing_by && openings.empty() && tries < tries_for_a_doubling;
+    const std::size_t header_hops = Opening::as_hops * openings.size() + (keeps_to_slots ? 1 : 0);
+    const std::size_t contents = starts_here(way) ? content_room(part.node, way, header_hops) : 0;
     const std::size_t room = PlanPiece::room(contents, bytes.size() <= PlanPiece::room(contents, true));
     if (!key || room == 0 || bytes.size() >> PlanPiece::size_bits != 0) return;
     branch.need = need;
@@ -310,6 +312,7 @@ void Courier::load(Instant now, Branch& branch, const Part& part, Need need, int
         branch.pieces.push_back(seal(now, part.node, way, *key, piece));
         branch.pieces.back().is_for_planless = is_planless;
         branch.pieces.back().openings = openings;
+        branch.pieces.back().keeps_to_slots = keeps_to_slots;
     }
 }
 

@@ -65,7 +65,8 @@ private:
     void serve(Instant now, Branch& branch, Need need);
     void load(Instant now, Branch& branch, const Part& part, Need need, int tries);
     [[nodiscard]] std::optional<NodePlan> plan_of(Address node) const;
-    [[nodiscard]] std::size_t content_room(Address device, const std::vector<Address>& way, std::size_t openings) const;
+    [[nodiscard]] std::size_t content_room(Address device, const std::vector<Address>& way,
+                                           std::size_t header_hops) const;
     bool has_credit(Instant now, Branch& branch) const;
     Few<Opening, most_openings> choose_openings(Address device, const std::vector<Address>& way);
     [[nodiscard]] bool is_settled(Instant now, Address device) const;
