@@ -249,8 +249,8 @@ double Upward::waiting_bits() const {
     return bits;
 }
 
-bool Upward::has_room_for(Instant now, FlowRank rank) const {
-    return !shedding_.is_in_excess(rank) && rank <= level(now);
+bool Upward::goes_last(Instant now, const Queued& item) const {
+    return item.message.is_spare() || shedding_.is_in_excess(item.rank) || item.rank > level(now);
 }
 
 Instant Upward::await_news(Instant now, Instant from) const {
@@ -269,12 +269,12 @@ Upward::Precedence Upward::precedence(Instant now, const Option& here, const Que
     const Duration cycle = clock_.timing.cycle();
     const TrafficClass of_class = class_of(item.rank);
     const Duration slack = message.expires - here.arrival(item);
-    const bool fits = !message.is_spare() && here.fits(item);
+    const bool fits = here.fits(item);
     if (here.is_hopeless(item)) return {Tier::hopeless, 0};
     // Those that lose, lose as few flows as they can.
-    if (!has_room_for(now, item.rank) || (message.is_spare() && slack < 0us)) return {Tier::spare, item.rank};
+    if (goes_last(now, item)) return {Tier::spare, item.rank};
     if (item.deliveries > 0) return {Tier::unfit, of_class};
-    if (!message.has_deadline() && !message.is_spare()) {
+    if (!message.has_deadline()) {
         if (!fits) return {Tier::unfit, of_class};
         return now > item.turn + overdue_cycles * cycle ? Precedence{Tier::needed, of_class}
                                                         : Precedence{Tier::fitting, 0};

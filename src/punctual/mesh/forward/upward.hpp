@@ -62,10 +62,10 @@ private:
     /// The order in which messages take a frame's room.
     enum class Tier : std::uint8_t {
         needed,    ///< Its bound fits this slot, and might not fit the turn that it would have to wait for.
-        urgent,    ///< A reading, promised or not, that a few failures would make late.
+        urgent,    ///< A reading, with a bound that fits or not, that a few failures would make late.
         fitting,   ///< It can wait.
         unfit,     ///< It is late by the plan, or is only a repeat.
-        spare,     ///< Its rank has no room.
+        spare,     ///< It `goes_last`.
         hopeless,  ///< It is not sent.
     };
     /// With a place in the tier. Equals go in the queue's order, which is by deadline.
@@ -86,11 +86,8 @@ private:
     [[nodiscard]] const WindowBackoff& backoff(Instant now) const;
     [[nodiscard]] double cost(Instant now, const Option& window, const Queued& first, std::size_t all_bits);
     [[nodiscard]] double waiting_bits() const;
-    /// Here and further on.
-    [[nodiscard]] bool has_room_for(Instant now, FlowRank rank) const;
-    [[nodiscard]] bool goes_last(Instant now, const Queued& item) const {
-        return item.message.is_spare() || !has_room_for(now, item.rank);
-    }
+    /// It is spare, or its rank has no room here or further on.
+    [[nodiscard]] bool goes_last(Instant now, const Queued& item) const;
     /// `backlog` is how long the last of the queue will wait.
     [[nodiscard]] Precedence precedence(Instant now, const Option& here, const Queued& item, Duration backlog) const;
     /// The start of the parent's next news cycle, if the heartbeat of a flow that is shed should wait for that.
