@@ -7,6 +7,8 @@
 #include <optional>
 #include <type_traits>
 
+#include "punctual/plant/complex.hpp"
+
 namespace punctual::cli {
 
 Argument Argument::required() { return Argument(*option_->required()); }
@@ -40,7 +42,8 @@ bool continues_list(const CLI::Option& option, const std::string& word) {
     std::error_code unreadable;
     const std::filesystem::path path(word);
     // Other folders may bear a node's name, as those from `provision` do.
-    const bool is_input = exists(is_directory(path, unreadable) ? path / "plant.toml" : path, unreadable);
+    const bool is_input =
+        exists(is_directory(path, unreadable) ? path / "plant.toml" : path, unreadable) || is_complex(path);
     const bool lacks_value = option.get_type_name() == "KEY=VALUE" && word.find('=') == std::string::npos;
     return !word.starts_with('-') && !is_input && !lacks_value;
 }

@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "punctual/air/survey.hpp"
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/shared_options.hpp"
 #include "punctual/mesh/frame/message.hpp"
 #include "punctual/planner/sole_relays.hpp"
 #include "punctual/plant/cautions.hpp"
+#include "punctual/plant/complex.hpp"
 #include "punctual/plant/numbering.hpp"
 #include "punctual/values/json.hpp"
 
@@ -60,45 +62,110 @@ void check_q(const Directory& directory) {
     mistakes.throw_if_any();
 }
 
+std::vector<std::string> mistakes_in(const Plant& plant, const std::vector<std::filesystem::path>& scenarios) {
+    std::vector<std::string> mistakes;
+    const auto attempt = [&](const auto& step) {
+        try {
+            step();
+        } catch (const BadInput& error) {
+            mistakes.emplace_back(error.what());
+        }
+    };
+    attempt([&] { check_traces(plant); });
+    if (!mistakes.empty()) return mistakes;
+    // As the plant's first provisioning would.
+    attempt([&] { renumber(plant.directory, {}); });
+    attempt([&] { check_q(plant.directory); });
+    attempt([&] { planner::check_sole_relays(plant); });
+    for (const auto& file : scenarios) attempt([&] { load_scenario(file, plant); });
+    return mistakes;
+}
+
+void throw_all(const std::vector<std::string>& mistakes) {
+    if (!mistakes.empty()) throw BadInput(fmt::format("{}", fmt::join(mistakes, "\n")));
+}
+
+void print_json(const nlohmann::ordered_json& json) {
+    fmt::print("{}\n", json.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+}
+
+/// The areas of each loop that is in more than one.
+std::map<std::string, std::vector<std::string>> loops_across(const Complex& complex, const std::vector<Plant>& plants) {
+    NameIndex names;
+    std::map<std::string, std::vector<std::string>> loops;
+    for (std::size_t place = 0; place < plants.size(); ++place) {
+        const std::string& area = complex.areas[place].name;
+        for (const FlowEntry& flow : plants[place].directory.flows) {
+            if (flow.loop.empty()) continue;
+            const std::size_t loop = names.find(flow.loop) ? *names.find(flow.loop) : names.add(flow.loop);
+            std::vector<std::string>& areas = loops[std::string(names.names()[loop])];
+            if (areas.empty() || areas.back() != area) areas.push_back(area);
+        }
+    }
+    std::erase_if(loops, [](const auto& loop) { return loop.second.size() < 2; });
+    return loops;
+}
+
 class CheckCommand final : public Command {
 public:
     void declare(Arguments& arguments) override {
         plant_.declare(arguments);
-        arguments.add("SCENARIO", scenarios_, "Scenario files to check against the plant").called("PATH");
+        arguments.add("SCENARIO", scenarios_, "Scenario files to check against the plant, or names for a complex")
+            .called("PATH");
         arguments.flag("--json", json_, "Print the devices and flows as they were understood");
     }
 
     ExitStatus run() override {
-        const Plant plant = plant_.load();
-        std::vector<std::string> mistakes;
-        const auto attempt = [&](const auto& step) {
-            try {
-                step();
-            } catch (const BadInput& error) {
-                mistakes.emplace_back(error.what());
-            }
-        };
-        // As the plant's first provisioning would.
-        attempt([&] { renumber(plant.directory, {}); });
-        attempt([&] { check_q(plant.directory); });
-        attempt([&] { planner::check_sole_relays(plant); });
-        for (const std::string& file : scenarios_) attempt([&] { load_scenario(file, plant); });
-        if (!mistakes.empty()) throw BadInput(fmt::format("{}", fmt::join(mistakes, "\n")));
-
-        if (json_) {
-            fmt::print("{}\n", as_read(plant).dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
-            return ExitStatus::ok;
-        }
-        for (const Caution& caution : valve_cautions(plant)) fmt::print(stderr, "Warning: {}.\n", caution.text);
-        const auto& devices = plant.directory.devices;
-        const auto gateways = std::ranges::count(devices, Role::gateway, &DeviceEntry::role);
-        fmt::print("{}: no mistakes. Gateways: {}, other devices: {}, flows: {}, scenarios: {}.\n", plant.name,
-                   gateways, std::ssize(devices) - gateways, plant.directory.flows.size(), scenarios_.size());
-        if (gateways < 2) fmt::print("No flow will be admitted: every reading needs the disks of two gateways.\n");
+        if (is_complex(plant_.folder)) return check_complex();
+        const Plant plant = load_plant(plant_.folder, plant_.overrides);
+        name_ignored_columns(plant);
+        throw_all(mistakes_in(plant, {scenarios_.begin(), scenarios_.end()}));
+        json_ ? print_json(as_read(plant)) : summarise(plant, plant.name, "");
         return ExitStatus::ok;
     }
 
 private:
+    [[nodiscard]] ExitStatus check_complex() const {
+        const Complex complex = read_complex(plant_.folder);
+        const std::vector<Plant> plants = load_areas(complex, plant_.overrides);
+        std::vector<std::string> mistakes;
+        for (std::size_t place = 0; place < plants.size(); ++place) {
+            const Area& area = complex.areas[place];
+            std::vector<std::filesystem::path> files;
+            for (const std::string& name : scenarios_) files.push_back(area.scenario(name));
+            const std::vector<std::string> own = mistakes_in(plants[place], files);
+            if (!own.empty()) mistakes.push_back(fmt::format("area {}:\n{}", shown(area.name), fmt::join(own, "\n")));
+        }
+        throw_all(mistakes);
+
+        const std::map<std::string, std::vector<std::string>> loops = loops_across(complex, plants);
+        nlohmann::ordered_json json{{"name", complex.name}, {"areas", {}}, {"loops_across", loops}};
+        for (std::size_t place = 0; place < plants.size(); ++place) {
+            const std::string& area = complex.areas[place].name;
+            for (const Caution& caution : ignored_column_cautions(plants[place]))
+                fmt::print(stderr, "Warning: {}: {}.\n", area, caution.text);
+            if (json_) json["areas"][area] = as_read(plants[place]);
+            if (!json_) summarise(plants[place], area, area + ": ");
+        }
+        if (json_) {
+            print_json(json);
+        } else {
+            for (const auto& [loop, areas] : loops) fmt::print("Loop {} is in {}.\n", loop, fmt::join(areas, ", "));
+        }
+        return ExitStatus::ok;
+    }
+
+    /// `where` begins each warning.
+    void summarise(const Plant& plant, const std::string& name, const std::string& where) const {
+        for (const Caution& caution : valve_cautions(plant))
+            fmt::print(stderr, "Warning: {}{}.\n", where, caution.text);
+        const auto& devices = plant.directory.devices;
+        const auto gateways = std::ranges::count(devices, Role::gateway, &DeviceEntry::role);
+        fmt::print("{}: no mistakes. Gateways: {}, other devices: {}, flows: {}, scenarios: {}.\n", name, gateways,
+                   std::ssize(devices) - gateways, plant.directory.flows.size(), scenarios_.size());
+        if (gateways < 2) fmt::print("No flow will be admitted: every reading needs the disks of two gateways.\n");
+    }
+
     PlantOptions plant_;
     std::vector<std::string> scenarios_;
     bool json_ = false;

@@ -19,6 +19,9 @@ enum class ExitStatus {
     failed = 3,     ///< The machine or Punctual itself failed, so there is no result.
 };
 
+/// Does `work` and flushes its output. What it throws is printed, and becomes the status.
+ExitStatus to_its_end(const std::function<ExitStatus()>& work);
+
 class Command {
 public:
     virtual ~Command() = default;

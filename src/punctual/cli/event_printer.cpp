@@ -7,23 +7,12 @@
 #include "punctual/cli/time_text.hpp"
 #include "punctual/net/files.hpp"
 #include "punctual/net/machine_clock.hpp"
+#include "punctual/plant/complex.hpp"
 #include "punctual/values/json.hpp"
 #include "punctual/values/quality.hpp"
 
 namespace punctual::cli {
 namespace {
-
-void print(bool json, UtcTime time, const std::string& subject, const std::string& words,
-           const nlohmann::ordered_json& fields) {
-    if (json) {
-        nlohmann::ordered_json line{{"time", to_text(time)}, {"flow", subject}};
-        line.update(fields);
-        fmt::print("{}\n", line.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
-    } else {
-        fmt::print("{}  {:<14} {}\n", to_text(time), subject, words);
-    }
-    net::require_success(std::fflush(stdout) == 0, "cannot write the output");
-}
 
 std::string state_words(std::string_view state, const std::string& reason) {
     return fmt::format("is {}{}{}", state, reason.empty() ? "" : ": ", reason);
@@ -31,12 +20,27 @@ std::string state_words(std::string_view state, const std::string& reason) {
 
 }  // namespace
 
-EventPrinter::EventPrinter(ControlPort& port, Style style) : style_(style) {
+EventPrinter::EventPrinter(ControlPort& port, Style style) : style_(std::move(style)) {
     on_directory(port.directory());
     for (const GatewayStatus& gateway : port.gateways()) {
         if (gateway.state != GatewayState::unknown) on_gateway(gateway);
     }
     port.subscribe(*this);
+}
+
+void EventPrinter::print(UtcTime time, const std::string& subject, const std::string& words,
+                         const nlohmann::ordered_json& fields) const {
+    if (style_.json) {
+        nlohmann::ordered_json line{{"time", to_text(time)}};
+        if (!style_.area.empty()) line["area"] = style_.area;
+        line["flow"] = subject;
+        line.update(fields);
+        fmt::print("{}\n", line.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+    } else {
+        fmt::print("{}  {:<14} {}\n", to_text(time), style_.area.empty() ? subject : full_name(style_.area, subject),
+                   words);
+    }
+    net::require_success(std::fflush(stdout) == 0, "cannot write the output");
 }
 
 void EventPrinter::on_directory(const Directory& directory) {
@@ -58,7 +62,7 @@ void EventPrinter::on_reading(const Reading& reading) {
     fields.update({{"age_ms", to_ms(age)},
                    {"state", name(state)},
                    {"quality", name(quality_of(values, age <= stale_after(format.flow()), state))}});
-    print(style_.json, reading.sampled, flow,
+    print(reading.sampled, flow,
           fmt::format("{:>12}  {}  {:6.1f} ms  {}{}", format.text(values.numbers), hex, to_ms(age), name(state),
                       values.fault.empty() ? "" : "  fault: " + values.fault),
           fields);
@@ -69,7 +73,7 @@ void EventPrinter::on_status(const FlowStatus& status) {
     state = status.state;
     nlohmann::ordered_json fields{{"event", "status"}, {"state", name(state)}, {"reason", status.reason}};
     fields.update(columns_of(format));
-    print(style_.json, net::utc_now(), flow, state_words(name(state), status.reason), fields);
+    print(net::utc_now(), flow, state_words(name(state), status.reason), fields);
 }
 
 void EventPrinter::on_failed_safe(const FailSafe& action) {
@@ -78,7 +82,7 @@ void EventPrinter::on_failed_safe(const FailSafe& action) {
     nlohmann::ordered_json fields{{"event", "fail_safe"}, {"uncertainty_ms", to_ms(action.uncertainty)}};
     add_values(fields, format, values);
     fields["quality"] = name(Quality::fail_safe);
-    print(style_.json, action.at, flow,
+    print(action.at, flow,
           "had no command in time, and failed safe" +
               (values.numbers.empty() ? "" : " to " + format.text(values.numbers)),
           fields);
@@ -86,7 +90,7 @@ void EventPrinter::on_failed_safe(const FailSafe& action) {
 
 void EventPrinter::on_gateway(const GatewayStatus& status) {
     const std::string& gateway = gateways_.at(status.gateway);
-    print(style_.json, net::utc_now(), gateway, state_words(name(status.state), status.reason),
+    print(net::utc_now(), gateway, state_words(name(status.state), status.reason),
           {{"flow", nullptr},
            {"event", "gateway"},
            {"gateway", gateway},
@@ -95,7 +99,7 @@ void EventPrinter::on_gateway(const GatewayStatus& status) {
 }
 
 void EventPrinter::on_charge(FlowId flow, bool in_charge) {
-    print(style_.json, net::utc_now(), flows_.at(flow).name,
+    print(net::utc_now(), flows_.at(flow).name,
           in_charge ? "is in this controller's charge" : "is no longer in this controller's charge",
           {{"event", "charge"}, {"in_charge", in_charge}});
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <nlohmann/json_fwd.hpp>
 
 #include "punctual/controller/control_port.hpp"
 #include "punctual/values/payload_format.hpp"
@@ -13,6 +14,7 @@ public:
     struct Style {
         bool readings = true;
         bool json = false;
+        std::string area;  ///< Empty for a plant by itself.
     };
 
     EventPrinter(ControlPort& port, Style style);
@@ -31,6 +33,9 @@ private:
         PayloadFormat format;
         FlowState state = FlowState::pending;
     };
+
+    void print(UtcTime time, const std::string& subject, const std::string& words,
+               const nlohmann::ordered_json& fields) const;
 
     Style style_;
     std::map<FlowId, Known> flows_;

@@ -4,7 +4,7 @@
 
 #include "punctual/air/survey.hpp"
 #include "punctual/cli/command.hpp"
-#include "punctual/cli/live_options.hpp"
+#include "punctual/cli/live_areas.hpp"
 #include "punctual/cli/shared_options.hpp"
 #include "punctual/cli/survey_sources.hpp"
 #include "punctual/client/flow_choice.hpp"
@@ -52,7 +52,8 @@ public:
         // No device's name has a slash, so a mistyped folder is reported as one.
         const bool is_folder_alone =
             live_.plant() ? names.empty() : names.size() == 1 && (first.has_parent_path() || is_there(first));
-        const bool wants_survey = is_record || is_live_ || json_ || all_channels_ || live_.has_options();
+        const bool wants_survey =
+            is_record || is_live_ || json_ || all_channels_ || live_.has_options() || is_complex(first);
         if (at_s_ && !is_record) throw BadInput("--at needs a record's folder");
         if (is_folder_alone && !wants_survey) {
             model_.folder = first;
@@ -62,6 +63,8 @@ public:
         } else if (is_record) {
             names.erase(names.begin());
             show(recorded_survey(first, at_s_), names);
+        } else if (live_.complex()) {
+            return show_areas();
         } else {
             show(live_survey(live_.access(LivePlantOptions::Use::reading)), names);
         }
@@ -69,6 +72,18 @@ public:
     }
 
 private:
+    ExitStatus show_areas() {
+        const std::vector<LiveArea> areas = chosen_areas(live_, LivePlantOptions::Use::reading);
+        const auto show_one = [this](const LiveArea& area) {
+            const SurveyedPlant plant = live_survey(area.plant.access(LivePlantOptions::Use::reading));
+            if (!json_) fmt::print("Area {}\n", area.name);
+            show(plant, area.plant.words(), area.name);
+            if (!json_) fmt::print("\n");
+            return ExitStatus::ok;
+        };
+        return on_each(areas, show_one).run();
+    }
+
     void list_model(const Plant& plant) const {
         std::vector<std::string> names;
         for (const DeviceEntry& device : plant.directory.devices) names.push_back(csv_field(device.name));
@@ -81,7 +96,7 @@ private:
         });
     }
 
-    void show(const SurveyedPlant& plant, const std::vector<std::string>& wanted) const {
+    void show(const SurveyedPlant& plant, const std::vector<std::string>& wanted, std::string_view area = {}) const {
         const Names names(plant.directory);
         const std::vector<links::Device> devices =
             wanted.empty() ? worst_first(plant.directory, plant.diagnosis) : chosen(plant, wanted);
@@ -89,9 +104,9 @@ private:
             const auto detail =
                 wanted.empty() && !all_channels_ ? links::Detail::parent_link : links::Detail::all_links;
             for (const links::Device& device : devices) {
-                fmt::print("{}\n",
-                           report::json_text(to_json(all_channels_ ? plant.diagnosis.device(device.address) : device,
-                                                     names, detail)));
+                auto line = to_json(all_channels_ ? plant.diagnosis.device(device.address) : device, names, detail);
+                if (!area.empty()) line["area"] = area;
+                fmt::print("{}\n", report::json_text(line));
             }
         } else if (wanted.empty()) {
             fmt::print("{}", overview(devices, names));

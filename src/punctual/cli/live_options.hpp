@@ -20,6 +20,10 @@ public:
     /// These two are for a command that declares its own positional arguments.
     void declare_state(Arguments& arguments);
     void choose_plant(const std::filesystem::path& folder) { words_ = {folder}; }
+    void choose_words(std::vector<std::string> words) {
+        plant_ = plant();
+        words_ = std::move(words);
+    }
     /// For a client that takes no words: [PLANT] [--state DIR] [--access DIR].
     void declare_alone(Arguments& arguments);
 

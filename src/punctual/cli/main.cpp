@@ -1,21 +1,12 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
-#include <cerrno>
-#include <cstdio>
 #include <iostream>
-#include <system_error>
 
 #include "punctual/cli/command.hpp"
-#include "punctual/host/log_line.hpp"
-#include "punctual/plant/unreadable_file.hpp"
+#include "punctual/plant/plant.hpp"
 #include "punctual/plant/words.hpp"
 
 namespace punctual::cli {
-
-std::vector<CommandEntry>& commands() {
-    static std::vector<CommandEntry> entries;
-    return entries;
-}
 
 namespace {
 
@@ -70,22 +61,6 @@ ExitStatus run_command_line(int argc, char** argv) {
 }  // namespace punctual::cli
 
 int main(int argc, char** argv) {
-    using punctual::cli::ExitStatus;
-    try {
-        const ExitStatus status = punctual::cli::run_command_line(argc, argv);
-        // The end of the output is still in a buffer, and a full disk must not pass for a whole answer.
-        if (std::fflush(stdout) != 0)
-            throw std::system_error(errno, std::generic_category(), "cannot write the output");
-        if (std::ferror(stdout) != 0) throw std::runtime_error("cannot write the output");
-        return static_cast<int>(status);
-    } catch (const punctual::BadInput& error) {
-        punctual::host::flush_log();
-        std::cerr << error.what() << '\n';
-        const bool may_pass = dynamic_cast<const punctual::UnreadableFile*>(&error) != nullptr;
-        return static_cast<int>(may_pass ? ExitStatus::failed : ExitStatus::bad_input);
-    } catch (const std::exception& error) {
-        punctual::host::flush_log();
-        std::cerr << "punctual: " << error.what() << '\n';
-        return static_cast<int>(ExitStatus::failed);
-    }
+    using namespace punctual::cli;
+    return static_cast<int>(to_its_end([&] { return run_command_line(argc, argv); }));
 }

@@ -21,8 +21,9 @@ std::string first_few(const std::vector<std::string_view>& names) {
 
 }  // namespace
 
-NoticePrinter::NoticePrinter(net::Loop& loop, client::ControllerClient& port, bool json)
+NoticePrinter::NoticePrinter(net::Loop& loop, client::ControllerClient& port, bool json, std::string area)
     : json_(json),
+      area_(std::move(area)),
       live_({}, port, net::utc_now()),
       links_(loop, port, std::bind_front(&page::LiveSource::note_links, &live_)),
       reviews_(loop, 1s, [this] {
@@ -49,23 +50,20 @@ void NoticePrinter::print(const page::Notice& notice) {
     }
 
     const std::string time = to_text(net::utc_now());
+    const std::string where = area_.empty() ? "" : area_ + ": ";
     const std::string_view kind = !notice.ends_upset ? "new" : alarm.cause.empty() ? "clear" : "still";
     const std::string passed =
         notice.passed > 0 ? fmt::format("; briefly marked since the last notice: {}", notice.passed) : "";
     if (json_) {
-        fmt::print("{}\n", report::json_text({{"time", time},
-                                              {"event", "notice"},
-                                              {"kind", kind},
-                                              {"cause", alarm.cause},
-                                              {"blamed", blamed},
-                                              {"flows", flows},
-                                              {"loops", loops},
-                                              {"reason", alarm.reason},
-                                              {"passed", notice.passed}}));
+        report::Json line{{"time", time},         {"event", "notice"},      {"kind", kind},
+                          {"cause", alarm.cause}, {"blamed", blamed},       {"flows", flows},
+                          {"loops", loops},       {"reason", alarm.reason}, {"passed", notice.passed}};
+        if (!area_.empty()) line["area"] = area_;
+        fmt::print("{}\n", report::json_text(line));
     } else if (alarm.cause.empty()) {
-        fmt::print("{}  {}  no flow is marked, and no gateway is at fault{}\n", time, kind, passed);
+        fmt::print("{}  {}  {}no flow is marked, and no gateway is at fault{}\n", time, kind, where, passed);
     } else {
-        std::string text(report::cause_title(alarm.cause));
+        std::string text = where + std::string(report::cause_title(alarm.cause));
         if (!blamed.empty()) text += ": " + first_few(blamed);
         if (flows.size() == 1)
             text += fmt::format("; {}, of priority {}", flows.front(), entries.front()->spec.priority);

@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
 #include "punctual/cli/command.hpp"
-#include "punctual/cli/shared_options.hpp"
+#include "punctual/cli/complex_options.hpp"
 #include "punctual/live/provisioning/consult.hpp"
 #include "punctual/live/provisioning/founding.hpp"
 #include "punctual/live/provisioning/held_back.hpp"
@@ -18,7 +18,9 @@ public:
     void declare(Arguments& arguments) override {
         options_.plant.declare(arguments);
         options_.plant.declare_same_units(arguments);
-        arguments.add("--addresses", addresses_, "A TOML file that says where the air and each gateway listen")
+        arguments
+            .add("--addresses", addresses_,
+                 "A TOML file that says where the air and each gateway listen. For a complex, a folder of AREA.toml")
             .required()
             .called("FILE");
         arguments.add("--state", state_, "The folder to write").called("DIR");
@@ -29,6 +31,36 @@ public:
     }
 
     ExitStatus run() override {
+        const bool has_areas = is_complex(options_.plant.folder);
+        const ExitStatus status = has_areas ? provision_areas() : provision_plant();
+        if (status != ExitStatus::ok) return status;
+        fmt::print(
+            "  air/                for `punctual air PLANT --folder`\n"
+            "  gateways/NAME/      for `punctual gateway`\n"
+            "  devices/            for `punctual devices`\n"
+            "  clients/operator/   for the --access of `watch`, `send`, `history` and `controller`\n"
+            "Copy each to the machine that runs that part. The rest can make any key: keep it here.\n");
+        return status;
+    }
+
+private:
+    ExitStatus provision_areas() {
+        const ComplexOptions areas(options_.plant);
+        const auto addresses = areas.addresses(addresses_);
+        const auto never_ran = areas.devices(never_ran_);
+        if (recover_) throw BadInput("--recover is for one area: provision that area's folder by itself");
+        const auto states = state_ ? areas.states(*state_) : std::vector<live::Path>();
+        const auto provision_area = [&](std::size_t area) {
+            options_.plant = areas.plant(area);
+            addresses_ = addresses[area];
+            never_ran_ = never_ran[area];
+            if (state_) state_ = states[area];
+            return provision_plant();
+        };
+        return areas.on_each(provision_area).run();
+    }
+
+    ExitStatus provision_plant() {
         Plant plant = options_.plant.load();
         client::Addresses addresses = client::read_addresses(addresses_);
         const live::StateLease lease(state_ ? live::StateFolder{*state_}
@@ -45,18 +77,10 @@ public:
         live::note_origin(lease.folder(), options_.plant.folder);
         live::note_settings(lease.folder(), options_.plant.folder, options_.plant.overrides, running.for_so_long);
         live::keep_revoked_copy(lease.folder());
-        fmt::print(
-            "{}\n"
-            "  air/                for `punctual air PLANT --folder`\n"
-            "  gateways/NAME/      for `punctual gateway`\n"
-            "  devices/            for `punctual devices`\n"
-            "  clients/operator/   for the --access of `watch`, `send`, `history` and `controller`\n"
-            "Copy each to the machine that runs that part. The rest can make any key: keep it here.\n",
-            lease.folder().root.string());
+        fmt::print("{}\n", lease.folder().root.string());
         return ExitStatus::ok;
     }
 
-private:
     void name_unseen_founders(const live::StateFolder& state, const Directory& lists) const {
         std::vector<std::string> unseen = live::unseen_founders(state, lists);
         std::erase_if(unseen, [&](const std::string& name) { return std::ranges::count(never_ran_, name) > 0; });

@@ -1,8 +1,10 @@
 #include <fmt/core.h>
 
+#include <nlohmann/json.hpp>
+
 #include "punctual/cli/command.hpp"
+#include "punctual/cli/complex_options.hpp"
 #include "punctual/cli/live_options.hpp"
-#include "punctual/cli/shared_options.hpp"
 #include "punctual/live/bench/run.hpp"
 
 namespace punctual::cli {
@@ -31,11 +33,79 @@ public:
         arguments.footer(
             "Without a scenario, the plant serves `watch`, `send`, `history` and your own controllers until Ctrl-C,\n"
             "and keeps its keys and history under ~/.local/state/punctual. A scenario starts from a new, temporary "
-            "state.");
+            "state.\nA complex takes a scenario's name, and a folder with an AREA.toml for each area as --addresses.");
     }
 
     ExitStatus run() override {
         if (options_.settle_s > 0 && !options_.scenario_file) throw BadInput("--settle needs a scenario");
+        settings_.metrics = endpoint_option("--metrics", metrics_);
+        return is_complex(options_.plant.folder) ? run_areas() : run_plant();
+    }
+
+private:
+    /// What `run` would be given for one area.
+    struct AreaRun {
+        RunOptions options;
+        live::RunSettings settings;
+    };
+
+    [[nodiscard]] std::vector<AreaRun> plan_areas(const ComplexOptions& areas) const {
+        if (options_.record && !options_.scenario_file) throw BadInput("--record needs a scenario");
+        const auto addresses = settings_.addresses ? areas.addresses(*settings_.addresses) : std::vector<live::Path>();
+        const auto elsewhere = areas.devices(settings_.elsewhere, "gateways");
+        std::optional<net::Endpoint> metrics = settings_.metrics;
+        std::vector<AreaRun> runs;
+        for (const Area& area : areas.complex.areas) {
+            const std::size_t place = runs.size();
+            auto& [options, settings] = runs.emplace_back(AreaRun{options_, settings_});
+            options.plant = areas.plant(place);
+            if (options.scenario_file) options.scenario_file = area.scenario(*options.scenario_file);
+            static_cast<void>(options.load_scenario(areas.plants[place]));
+            if (options.record) *options.record /= area.name;
+            if (settings.addresses) settings.addresses = addresses[place];
+            settings.elsewhere = elsewhere[place];
+            settings.metrics = metrics;
+            if (!metrics) continue;
+            const auto next = metrics->port + std::ranges::count(areas.plants[place].directory.devices, Role::gateway,
+                                                                 &DeviceEntry::role);
+            if (next > 65536) throw BadInput("--metrics: there are too few ports above that for all the gateways");
+            metrics->port = static_cast<std::uint16_t>(next);
+        }
+        const auto states = settings_.state ? areas.states(*settings_.state) : std::vector<live::Path>();
+        for (std::size_t area = 0; area < states.size(); ++area) runs[area].settings.state = states[area];
+        return runs;
+    }
+
+    ExitStatus run_areas() {
+        const ComplexOptions areas(options_.plant);
+        const std::vector<AreaRun> runs = plan_areas(areas);
+        SideBySide task = areas.on_each([&](std::size_t area) {
+            options_ = runs[area].options;
+            settings_ = runs[area].settings;
+            return is_left_alone() ? ExitStatus::ok : run_plant();
+        });
+        nlohmann::ordered_json reports{{"name", areas.complex.name}, {"areas", nlohmann::ordered_json::object()}};
+        task.on_output = [&](std::size_t area, std::string_view report) {
+            if (!options_.json) return fmt::print("Area {}\n{}\n", task.areas[area], report);
+            reports["areas"][task.areas[area]] = nlohmann::ordered_json::parse(report);
+        };
+        const ExitStatus status = task.run();
+        if (options_.json) fmt::print("{}\n", reports.dump(2));
+        return status;
+    }
+
+    /// An area of a complex is, if `--without AREA:` names it or it runs already. So a plant joins without a stop.
+    [[nodiscard]] bool is_left_alone() const {
+        if (std::ranges::count(settings_.elsewhere, "") > 0) return true;
+        if (options_.scenario_file) return false;
+        const auto state =
+            settings_.state ? live::StateFolder{*settings_.state} : live::usual_state_folder(options_.plant.folder);
+        if (!live::is_running(state)) return false;
+        fmt::print(stderr, "it is running already, and is left as it is\n");
+        return true;
+    }
+
+    ExitStatus run_plant() {
         const Plant plant = options_.plant.load();
         const Scenario scenario = options_.load_scenario(plant);
         settings_.plant_folder = options_.plant.folder;
@@ -43,13 +113,11 @@ public:
         settings_.scenario_file = options_.scenario_file;
         settings_.settle_s = options_.settle_s;
         settings_.record = options_.record;
-        settings_.metrics = endpoint_option("--metrics", metrics_);
         const Report report = live::run_plant(settings_, plant, scenario);
         fmt::print("{}", options_.json ? report.json : report.text);
         return report.promises_kept ? ExitStatus::ok : ExitStatus::broken;
     }
 
-private:
     RunOptions options_;
     live::RunSettings settings_;
     std::optional<std::string> metrics_;

@@ -3,11 +3,12 @@
 
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/event_printer.hpp"
-#include "punctual/cli/live_options.hpp"
+#include "punctual/cli/live_areas.hpp"
 #include "punctual/cli/notice_printer.hpp"
 #include "punctual/cli/refusal_news.hpp"
 #include "punctual/client/controller_client.hpp"
 #include "punctual/client/flow_choice.hpp"
+#include "punctual/host/log_line.hpp"
 #include "punctual/live/bench/stand_in.hpp"
 #include "punctual/plant/plant.hpp"
 
@@ -23,6 +24,38 @@ protected:
         arguments.flag("--json", json_, "Print a JSON object on each line");
     }
 
+    /// Does `work` on the plant, or on each area of a complex that the names are in.
+    ExitStatus on_plants(LivePlantOptions::Use use, const std::function<ExitStatus()>& work) {
+        if (!plant_.complex()) return work();
+        const std::vector<LiveArea> areas = chosen_areas(plant_, use);
+        SideBySide task = on_each(areas, [&](const LiveArea& area) {
+            plant_ = area.plant;
+            area_ = area.name;
+            return work();
+        });
+        task.output = SideBySide::Output::line_by_line;
+        return task.run();
+    }
+
+    /// An area that does not answer is awaited, since the others are followed meanwhile. False if it never does.
+    bool connect(net::Loop& loop, client::ControllerClient& plant) {
+        if (area_.empty()) {
+            plant.connect();
+            return true;
+        }
+        const net::MachineTime began = net::machine_now();
+        const auto left = [&] { return from_seconds(seconds_.value_or(1e9)) - (net::machine_now() - began); };
+        const auto answers = [&] { return plant.directory().version > 0; };
+        loop.stop_on_signals();
+        if (!loop.run_until([&] { return answers() || plant.unreachable(); }, 2s) || !answers()) {
+            host::log_line(plant.why_unanswered());
+            if (!loop.run_until(answers, left())) return false;
+            if (seconds_) seconds_ = to_seconds(left());
+        }
+        plant.connect();
+        return true;
+    }
+
     ExitStatus follow(ControllerRole role, bool print_readings) {
         const bool commands = role != ControllerRole::observer;
         const client::Access access =
@@ -30,8 +63,8 @@ protected:
         if (commands) require_command_right(access);
         net::Loop loop;
         client::ControllerClient plant(loop, access, {.role = role, .mirror = true});
-        plant.connect();
-        EventPrinter printer(plant, {print_readings, json_});
+        if (!connect(loop, plant)) return ExitStatus::broken;
+        EventPrinter printer(plant, {print_readings, json_, area_});
         live::StandIn valves(loop, [&](FlowId flow, const Payload& payload) {
             if (plant.status(flow).in_charge) plant.send(flow, payload);
         });
@@ -58,7 +91,7 @@ protected:
         net::Timer end(loop, [&] { loop.stop(); });
         if (seconds_) end.set_after(from_seconds(*seconds_));
         const RefusalNews refusals(loop, plant);
-        loop.stop_on_signals();
+        if (area_.empty()) loop.stop_on_signals();
         try {
             loop.run();
         } catch (const std::exception&) {
@@ -74,8 +107,8 @@ protected:
         net::Loop loop;
         client::ControllerClient plant(loop, plant_.access(LivePlantOptions::Use::reading),
                                        {.role = ControllerRole::observer, .mirror = true});
-        plant.connect();
-        NoticePrinter printer(loop, plant, json_);
+        if (!connect(loop, plant)) return ExitStatus::broken;
+        NoticePrinter printer(loop, plant, json_, area_);
         return serve(loop, plant);
     }
 
@@ -88,6 +121,7 @@ private:
     std::function<void()> open_flows_;
     std::function<void(FlowId, const Payload&)> continue_from_;
     LivePlantOptions plant_;
+    std::string area_;  ///< Empty for a plant by itself.
     std::optional<double> seconds_;
     bool json_ = false;
 };
@@ -102,7 +136,11 @@ public:
             "A reading's line has its sample time, flow, value, payload, age at hand-over and flow's state.");
     }
 
-    ExitStatus run() override { return notices_ ? follow_notices() : follow(ControllerRole::observer, !status_only_); }
+    ExitStatus run() override {
+        return on_plants(LivePlantOptions::Use::reading, [this] {
+            return notices_ ? follow_notices() : follow(ControllerRole::observer, !status_only_);
+        });
+    }
 
 private:
     bool status_only_ = false;
@@ -118,7 +156,11 @@ public:
             "It moves each valve along a slow wave, so it is for trials. A real one uses client::ControllerClient.");
     }
 
-    ExitStatus run() override { return follow(standby_ ? ControllerRole::standby : ControllerRole::primary, false); }
+    ExitStatus run() override {
+        return on_plants(LivePlantOptions::Use::commanding, [this] {
+            return follow(standby_ ? ControllerRole::standby : ControllerRole::primary, false);
+        });
+    }
 
 private:
     bool standby_ = false;

@@ -95,11 +95,24 @@ Complex read_complex(const fs::path& folder) {
     return complex;
 }
 
+// Every JSON string is a TOML string.
 std::string complex_text(std::string_view name, std::span<const std::string_view> areas) {
-    // Every JSON string is a TOML string.
-    std::string text = fmt::format("name = {}\n\n[areas]\n", nlohmann::json(name).dump());
+    return fmt::format("name = {}\n\n[areas]\n{}", nlohmann::json(name).dump(), area_lines(areas));
+}
+
+std::string area_lines(std::span<const std::string_view> areas) {
+    std::string text;
     for (const std::string_view area : areas) text += fmt::format("{0} = {0}\n", nlohmann::json(area).dump());
     return text;
+}
+
+fs::path Area::scenario(const std::string& scenario_name) const {
+    if (!flaw_in_file_name(scenario_name).empty()) {
+        throw BadInput(
+            fmt::format("a complex takes a scenario's name, which is scenarios/NAME.toml in every area, and not {}",
+                        shown(scenario_name)));
+    }
+    return folder / "scenarios" / (scenario_name.ends_with(".toml") ? scenario_name : scenario_name + ".toml");
 }
 
 std::vector<Plant> load_areas(const Complex& complex, const std::vector<std::string>& overrides) {

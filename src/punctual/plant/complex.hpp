@@ -11,6 +11,9 @@ inline constexpr std::string_view complex_file = "complex.toml";
 struct Area {
     std::string name;
     std::filesystem::path folder;
+
+    /// The area's file of a complex's scenario. Throws BadInput if that is a path, and no name.
+    [[nodiscard]] std::filesystem::path scenario(const std::string& scenario_name) const;
 };
 
 /// A folder with `complex.toml`, which names a folder for each area. The areas' folders are plants, or else their state
@@ -27,6 +30,8 @@ bool is_complex(const std::filesystem::path& folder);
 Complex read_complex(const std::filesystem::path& folder);
 /// The text of `complex.toml` for a folder in which each area has a folder of its own name.
 std::string complex_text(std::string_view name, std::span<const std::string_view> areas);
+/// The end of that text, which lists the areas.
+std::string area_lines(std::span<const std::string_view> areas);
 /// Each area's plant. Throws BadInput with the mistakes of all. The overrides are as in `load_plant`, for every area.
 std::vector<Plant> load_areas(const Complex& complex, const std::vector<std::string>& overrides = {});
 /// What the `complex.toml` in `folder` names for that area, or else the folder of the area's name in there.

@@ -118,6 +118,8 @@ std::optional<StateFolder> find_state_folder(const std::optional<Path>& plant_fo
         fmt::format("several plants are running; choose one with\n  --state {}", fmt::join(running, "\n  --state ")));
 }
 
+bool is_running(const StateFolder& state) { return is_running(state.root) == true; }
+
 bool has_state_here(const Path& plant_folder) {
     if (!state_home()) return false;
     const Path usual = usual_state_folder(plant_folder).root;

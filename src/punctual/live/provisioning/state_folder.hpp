@@ -82,6 +82,8 @@ StateFolder usual_state_folder(const Path& plant_folder);
 /// given. Failing that, the usual state of `plant_folder`, whose parts may be running elsewhere. Throws BadInput if
 /// several are running.
 std::optional<StateFolder> find_state_folder(const std::optional<Path>& plant_folder);
+/// Whether a `run` has that folder now.
+bool is_running(const StateFolder& state);
 /// Whether any state of that plant is kept under $XDG_STATE_HOME/punctual.
 bool has_state_here(const Path& plant_folder);
 
