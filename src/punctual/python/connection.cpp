@@ -6,8 +6,12 @@
 
 namespace punctual::python {
 
-Connection::Connection(net::Loop& loop, const client::Access& access, ControllerRole role, Inbox& inbox)
-    : plant(loop, access, {.role = role}), loop_(loop), inbox_(inbox), observer_(role == ControllerRole::observer) {
+Connection::Connection(net::Loop& loop, const client::AreaAccess& area, ControllerRole role, Inbox& inbox)
+    : plant(loop, area.access, {.role = role}),
+      loop_(loop),
+      area_(area.name),
+      inbox_(inbox),
+      observer_(role == ControllerRole::observer) {
     plant.subscribe(*this);
 }
 
@@ -20,15 +24,37 @@ const std::shared_ptr<const ListedFlow>& Connection::listed(FlowId flow) const {
 NamedGateway Connection::named(const GatewayStatus& status) const {
     const auto& devices = plant.directory().devices;
     const auto listed = std::ranges::find(devices, status.gateway, &DeviceEntry::address);
-    return {listed != devices.end() ? listed->name : devices_.at(status.gateway), status};
+    return {listed != devices.end() ? in_full(listed->name) : devices_.at(status.gateway), status};
 }
 
-void Connection::subscribe(const std::vector<std::string>& names, bool wanted) {
-    const client::FlowChoice choice(plant.directory(), names);
+std::string Connection::in_full(std::string_view name) const {
+    return area_.empty() ? std::string(name) : full_name(area_, name);
+}
+
+std::vector<std::string> Connection::unopened() const {
+    std::vector<std::string> names;
+    for (const std::string& name : awaited_) names.push_back(in_full(name));
+    return names;
+}
+
+std::set<FlowId> Connection::flows_named(const std::vector<std::string>& names) const {
+    const bool is_whole_area = !area_.empty() && std::ranges::count(names, "") > 0;
+    const client::FlowChoice choice(plant.directory(), is_whole_area ? std::vector<std::string>() : names);
     std::set<FlowId> chosen;
     for (const FlowEntry& flow : plant.directory().flows) {
         if (choice.has(flow) && (observer_ || flow.spec.direction == Direction::up)) chosen.insert(flow.spec.id);
     }
+    return chosen;
+}
+
+void Connection::subscribe(const std::vector<std::string>& names, bool wanted) {
+    if (!wanted && (names.empty() || std::ranges::count(names, "") > 0)) awaited_.clear();
+    std::vector<std::string> listed_names = names;
+    if (!wanted) std::erase_if(listed_names, [this](const std::string& name) { return awaited_.erase(name) > 0; });
+    if (wanted && version_ == 0) awaited_.insert(names.begin(), names.end());
+    if (wanted && version_ == 0 && names.empty()) awaited_.emplace();
+    if (version_ == 0 || (listed_names.empty() && !names.empty())) return;
+    const std::set<FlowId> chosen = flows_named(listed_names);
     if (chosen.empty()) throw std::invalid_argument("nothing that is named has readings");
     for (const FlowId flow : chosen) wanted ? plant.open(flow) : plant.close(flow);
     if (wanted) return;
@@ -113,16 +139,21 @@ void Connection::on_charge(const ChargeChange& change) { put(FlowCharge{flows_.a
 void Connection::on_failed_safe(const FailSafe& action) { put(FlowFailSafe{flows_.at(action.flow).listed, action}); }
 
 void Connection::on_directory(const Directory& directory) {
-    if (version_ > 0) put(PlantChange{directory.version});
+    if (version_ > 0 || !area_.empty()) put(PlantChange{directory.version, area_});
     version_ = directory.version;
-    for (const DeviceEntry& device : directory.devices) devices_[device.address] = device.name;
+    for (const DeviceEntry& device : directory.devices) devices_[device.address] = in_full(device.name);
     auto formats = formats_of(directory);
     for (const auto& [name, loop, spec] : directory.flows) {
         Known& known = flows_[spec.id];
-        known.listed =
-            std::make_shared<ListedFlow>(ListedFlow{name, loop, devices_[spec.device], std::move(formats.at(spec.id))});
+        known.listed = std::make_shared<ListedFlow>(
+            ListedFlow{in_full(name), loop, devices_[spec.device], std::move(formats.at(spec.id))});
         known.version = version_;
     }
+    std::erase_if(awaited_, [&](const std::string& name) {
+        if (!name.empty() && !client::FlowChoice::knows(directory, name)) return false;
+        for (const FlowId flow : flows_named({name})) plant.open(flow);
+        return true;
+    });
 }
 
 void Connection::put(Event event) {

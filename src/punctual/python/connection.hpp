@@ -3,7 +3,7 @@
 #include <future>
 #include <map>
 
-#include "punctual/client/controller_client.hpp"
+#include "punctual/client/complex_client.hpp"
 #include "punctual/python/inbox.hpp"
 
 namespace punctual::python {
@@ -11,13 +11,17 @@ namespace punctual::python {
 /// The client, and what is kept beside it on its own thread.
 class Connection final : private ControlListener {
 public:
-    Connection(net::Loop& loop, const client::Access& access, ControllerRole role, Inbox& inbox);
+    /// It takes bare names. Those that it gives begin with the area's, unless that is empty.
+    Connection(net::Loop& loop, const client::AreaAccess& area, ControllerRole role, Inbox& inbox);
 
     /// Throws std::invalid_argument for a flow that has been removed.
     [[nodiscard]] const std::shared_ptr<const ListedFlow>& listed(FlowId flow) const;
     [[nodiscard]] NamedGateway named(const GatewayStatus& status) const;
     /// Opens or closes the flows of a `FlowChoice`. Only an observer's include valves, since opening one asks for it.
+    /// Until the first lists have come, the names wait for lists that have them. An empty name is the whole plant.
     void subscribe(const std::vector<std::string>& names, bool wanted);
+    [[nodiscard]] std::vector<std::string> unopened() const;
+    [[nodiscard]] std::string in_full(std::string_view name) const;
     void take_over(FlowId flow) { plant.take_over(flow); }
     void open_valve(FlowId flow);
     void close_valve(FlowId flow);
@@ -43,6 +47,7 @@ private:
     void on_failed_safe(const FailSafe& action) override;
     void on_directory(const Directory& directory) override;
     void put(Event event);
+    [[nodiscard]] std::set<FlowId> flows_named(const std::vector<std::string>& names) const;
 
     struct Known {
         std::shared_ptr<const ListedFlow> listed;
@@ -53,6 +58,7 @@ private:
     };
 
     net::Loop& loop_;
+    std::string area_;
     Inbox& inbox_;
     bool observer_;
     bool announcing_ = false;
@@ -62,6 +68,7 @@ private:
     std::uint64_t version_ = 0;
     std::map<FlowId, int> backlogs_;  ///< As the controller was last told.
     Instant resumed_ = Instant::min();
+    std::set<std::string> awaited_;
     std::set<FlowId> valves_;
     std::map<CommandId, std::promise<CommandResult>> commands_;
 };

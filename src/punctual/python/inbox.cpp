@@ -1,5 +1,6 @@
 #include "punctual/python/inbox.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "punctual/host/host_clock.hpp"
@@ -71,9 +72,12 @@ std::optional<Event> Inbox::take(bool with_changes) {
     return next;
 }
 
-void Inbox::wait(bool with_changes, Duration patience) {
-    std::unique_lock lock(mutex_);
-    filled_.wait_for(lock, patience, [&] { return !readings_.empty() || (with_changes && !changes_.empty()); });
+void Inbox::wait(std::span<Inbox* const> inboxes, bool with_changes, Duration patience) {
+    const auto is_filled = [&](const Inbox* inbox) {
+        return !inbox->readings_.empty() || (with_changes && !inbox->changes_.empty());
+    };
+    std::unique_lock lock(inboxes.front()->mutex_);
+    inboxes.front()->filled_.wait_for(lock, patience, [&] { return std::ranges::any_of(inboxes, is_filled); });
 }
 
 Inbox::Losses Inbox::losses() {

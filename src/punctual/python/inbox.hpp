@@ -49,13 +49,22 @@ struct FlowFailSafe {
 
 struct PlantChange {
     std::uint64_t version = 0;
+    std::string area;
 };
 
 using Event = std::variant<FlowReading, NamedStatus, NamedGateway, FlowCharge, FlowFailSafe, PlantChange>;
 
+/// The inboxes of a complex's areas share one, so that the program can wait for all of them.
+struct Doorbell {
+    std::mutex mutex;  ///< Guards those inboxes.
+    std::condition_variable filled;
+};
+
 /// What the client's thread has for the program's. A reading leaves it within its deadline, or never.
 class Inbox {
 public:
+    explicit Inbox(Doorbell& bell) : mutex_(bell.mutex), filled_(bell.filled) {}
+
     void put(Event event);
     /// Wakes those who wait. Once for all that came together is far cheaper than once for each.
     void announce() { filled_.notify_all(); }
@@ -70,7 +79,8 @@ public:
 
     /// Never waits. Changes come before readings, and are left where they are unless `with_changes`.
     std::optional<Event> take(bool with_changes);
-    void wait(bool with_changes, Duration patience);
+    /// Until one of these inboxes, which share a doorbell, has something.
+    static void wait(std::span<Inbox* const> inboxes, bool with_changes, Duration patience);
 
     struct Losses {
         std::uint64_t late_readings = 0;
@@ -81,8 +91,8 @@ public:
 private:
     void expire(const Reading& reading);
 
-    std::mutex mutex_;
-    std::condition_variable filled_;
+    std::mutex& mutex_;
+    std::condition_variable& filled_;
     std::deque<FlowReading> readings_;
     std::deque<Event> changes_;
     std::vector<Reading> expired_;

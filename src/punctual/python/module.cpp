@@ -84,13 +84,11 @@ ControllerRole role_named(const std::string& word) {
     throw std::invalid_argument(shown(word) + " is not observer, primary or standby");
 }
 
-SessionHolder connect(const std::string& folder, const std::string& role_name, double timeout) {
-    const ControllerRole role = role_named(role_name);
-    const client::Access access = client::read_access(folder);
-    if (role != ControllerRole::observer) client::require_command_right(access);
-    if (const std::string warning = access.credential.file->warning(); !warning.empty())
+SessionHolder start_session(const client::AreaAccess& plant, ControllerRole role, Duration patience,
+                            const std::shared_ptr<Program>& program) {
+    if (const std::string warning = plant.access.credential.file->warning(); !warning.empty())
         py::module_::import("warnings").attr("warn")(warning);
-    SessionHolder session(new Session(access, role, from_seconds(timeout)));
+    SessionHolder session(new Session(plant, role, patience, program));
     {
         const std::lock_guard lock(sessions_mutex);
         sessions.insert(session.get());
@@ -104,28 +102,97 @@ SessionHolder connect(const std::string& folder, const std::string& role_name, d
     return session;
 }
 
+SessionHolder connect(const std::string& folder, const std::string& role_name, double timeout) {
+    const ControllerRole role = role_named(role_name);
+    const client::Access access = client::read_access(folder);
+    if (role != ControllerRole::observer) client::require_command_right(access);
+    return start_session({"", access}, role, from_seconds(timeout), std::make_shared<Program>());
+}
+
+py::list connect_areas(const std::string& folder, const std::string& role_name, const std::vector<std::string>& names) {
+    const ControllerRole role = role_named(role_name);
+    const std::vector<client::AreaAccess> areas = client::read_complex_access(folder, names);
+    const auto commands = [](const client::AreaAccess& area) {
+        return net::identity_of(area.access.credential).may_command();
+    };
+    if (role != ControllerRole::observer && std::ranges::none_of(areas, commands))
+        client::require_command_right(areas.front().access);
+    const auto program = std::make_shared<Program>();
+    py::list made;
+    for (const client::AreaAccess& area : areas)
+        made.append(start_session(area, commands(area) ? role : ControllerRole::observer, {}, program));
+    return made;
+}
+
+void close_all(const std::vector<Session*>& all) {
+    without_gil([&] {
+        for (Session* session : all) session->stop();
+        for (Session* session : all) session->close();
+    });
+}
+
+enum class NameKind : std::uint8_t { flow, past_flow, any };
+
+std::size_t locate(const std::vector<Session*>& areas, const std::string& name, NameKind kind) {
+    std::deque<Directory> directories;
+    std::vector<client::AreaLists> lists;
+    for (Session* area : areas) {
+        directories.push_back(ask(*area, [](Connection& to) { return to.plant.directory(); }));
+        lists.push_back({area->area, &directories.back()});
+    }
+    if (kind == NameKind::flow) return flow_named(lists, name).first;
+    const auto has = [kind](const Directory& directory, std::string_view bare) {
+        return kind == NameKind::any ? client::FlowChoice::knows(directory, bare)
+                                     : client::find_flow_named(with_removed(directory), bare) != nullptr;
+    };
+    return client::locate(lists, name, has).first;
+}
+
+py::tuple split(const std::vector<std::string_view>& areas, const std::string& text) {
+    const AreaName parts = split_name(areas, text);
+    return py::make_tuple(parts.area, parts.name);
+}
+
+std::string why_unanswered(Session& session) {
+    return ask(session,
+               [](Connection& to) { return to.plant.directory().version > 0 ? "" : to.plant.why_unanswered(); });
+}
+
+bool is_dialling(Session& session) {
+    return ask(session, [](Connection& to) {
+        return to.plant.directory().version == 0 && !to.plant.unreachable() && to.plant.refusal().empty();
+    });
+}
+
 /// An iterator in C++, so that no Python code runs between the check of a reading's deadline and the loop's body.
 struct Events {
-    Session* session;
+    std::vector<Session*> sources;
+    std::vector<Inbox*> inboxes;
     bool with_changes;
     net::MachineTime end;
+    std::size_t turn = 0;  ///< A busy area must not starve the others.
 
-    [[nodiscard]] py::object next() const {
+    [[nodiscard]] py::object next() {
         for (;;) {
             raise_signals();
-            session->touch();
+            for (Session* session : sources) session->touch();
             const net::MachineTime now = net::machine_now();
             if (now >= end) throw py::stop_iteration();
             // The GIL may have been long in coming back, so the deadline is checked only with it.
-            if (std::optional<Event> event = session->inbox.take(with_changes))
-                return std::visit([](auto& each) { return to_python(std::move(each)); }, *event);
-            without_gil([&] { session->inbox.wait(with_changes, std::min(tick, end - now)); });
+            for (std::size_t tried = 0; tried < inboxes.size(); ++tried) {
+                if (std::optional<Event> event = inboxes[turn++ % inboxes.size()]->take(with_changes))
+                    return std::visit([](auto& each) { return to_python(std::move(each)); }, *event);
+            }
+            without_gil([&] { Inbox::wait(inboxes, with_changes, std::min(tick, end - now)); });
         }
     }
 };
 
-Events events(Session& session, bool with_changes, std::optional<double> seconds) {
-    return {&session, with_changes, seconds ? net::machine_now() + from_seconds(*seconds) : net::MachineTime::max()};
+Events events(const std::vector<Session*>& sources, bool with_changes, std::optional<double> seconds) {
+    Events all{
+        sources, {}, with_changes, seconds ? net::machine_now() + from_seconds(*seconds) : net::MachineTime::max()};
+    for (Session* session : sources) all.inboxes.push_back(&session->inbox);
+    return all;
 }
 
 py::list flows(Session& session) {
@@ -205,6 +272,7 @@ py::tuple history(Session& session, const std::string& name, RowKind kind, std::
     std::optional<PastFormats> formats;
     std::future<History> coming = ask(session, [&](Connection& to) {
         flow = client::flow_named(with_removed(to.plant.directory()), name);
+        flow.name = to.in_full(flow.name);
         query.flow = flow.spec.id;
         formats.emplace(to.plant.directory(), query.flow);
         const auto answer = std::make_shared<std::promise<History>>();
@@ -222,6 +290,8 @@ void translate(std::exception_ptr thrown) {
         std::rethrow_exception(std::move(thrown));
     } catch (const BadInput& error) {
         PyErr_SetString(PyExc_ValueError, error.what());
+    } catch (const client::AreasLacking& error) {
+        PyErr_SetString(PyExc_ConnectionError, error.what());
     } catch (const Closed& error) {
         PyErr_SetString(PyExc_ConnectionError, error.what());
     } catch (const std::future_error&) {
@@ -239,19 +309,31 @@ PYBIND11_MODULE(_native, module) {
         .value("arrival", RowKind::arrival)
         .value("status", RowKind::status)
         .value("command", RowKind::command);
+    py::enum_<NameKind>(module, "NameKind")
+        .value("flow", NameKind::flow)
+        .value("past_flow", NameKind::past_flow)
+        .value("any", NameKind::any);
+    module.def("connect_areas", connect_areas)
+        .def("close", close_all)
+        .def("split_name", split)
+        .def("locate", locate)
+        .def("events", events, py::keep_alive<0, 1>());
     py::class_<Events>(module, "Events")
         .def("__iter__", [](const py::object& self) { return self; })
         .def("__next__", &Events::next);
     py::class_<Sent>(module, "Sent").def("done", &Sent::done).def("wait", &Sent::wait);
     py::class_<Session, SessionHolder>(module, "Session")
         .def(py::init(&connect))
-        .def("close", [](Session& session) { without_gil([&] { session.close(); }); })
+        .def_readonly("area", &Session::area)
+        .def("observes", [](const Session& session) { return session.role == ControllerRole::observer; })
+        .def("why_unanswered", why_unanswered)
+        .def("is_dialling", is_dialling)
+        .def("unopened", [](Session& session) { return ask(session, [](Connection& to) { return to.unopened(); }); })
         .def("flows", flows)
         .def("flow", flow)
         .def("status", status)
         .def("gateways", gateways)
         .def("subscribe", subscribe)
-        .def("events", events, py::keep_alive<0, 1>())
         .def("late_readings", [](Session& session) { return session.inbox.losses().late_readings; })
         .def("lost_changes", [](Session& session) { return session.inbox.losses().lost_changes; })
         .def("open_valve", &on_valve<&Connection::open_valve>)

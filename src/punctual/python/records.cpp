@@ -119,7 +119,7 @@ py::object to_python(const FlowFailSafe& failed) {
                               first(flow->format, numbers), by_name(flow->format, numbers));
 }
 
-py::object to_python(const PlantChange& change) { return record("PlantChange")(change.version); }
+py::object to_python(const PlantChange& change) { return record("PlantChange")(change.version, change.area); }
 
 py::list to_python(const std::vector<HistoryRow>& rows, const FlowEntry& flow, RowKind asked,
                    const PastFormats& formats) {

@@ -4,15 +4,20 @@
 
 namespace punctual::python {
 
-Session::Session(client::Access access, ControllerRole role, Duration patience)
-    : process_(getpid()), thread_([this, access = std::move(access), role, patience] {
+Session::Session(client::AreaAccess plant, ControllerRole given_role, Duration patience,
+                 std::shared_ptr<Program> program)
+    : program_(std::move(program)),
+      area(plant.name),
+      role(given_role),
+      process_(getpid()),
+      thread_([this, plant = std::move(plant), patience] {
           std::exception_ptr failure;
           try {
-              serve(access, role, patience);
+              serve(plant, patience);
           } catch (...) {
               failure = std::current_exception();
           }
-          const std::lock_guard lock(mutex_);
+          const std::lock_guard lock(program_->mutex);
           if (failure) ended_ = failure;
           if (connection_ == nullptr) connected_.set_exception(ended_);
           // The calls that it never got to go with it, which wakes their callers.
@@ -23,19 +28,24 @@ Session::~Session() { close(); }  // NOLINT(bugprone-exception-escape): joining 
 
 void Session::touch() {
     if (inherited()) throw Closed();
-    const std::lock_guard lock(mutex_);
+    const std::lock_guard lock(program_->mutex);
     if (ended_) std::rethrow_exception(ended_);
-    last_touch_ = net::machine_now();
-    touched_.notify_one();
+    program_->last_touch = net::machine_now();
+    program_->touched.notify_all();
+}
+
+void Session::stop() {
+    if (inherited()) return;
+    if (const std::lock_guard lock(program_->mutex); !ended_) {
+        ended_ = std::make_exception_ptr(Closed());
+        loop_->stop();
+        program_->touched.notify_all();
+    }
 }
 
 void Session::close() {
     if (inherited()) return;
-    if (const std::lock_guard lock(mutex_); !ended_) {
-        ended_ = std::make_exception_ptr(Closed());
-        loop_->stop();
-        touched_.notify_one();
-    }
+    stop();
     std::call_once(joined_, [this] { thread_.join(); });
 }
 
@@ -45,14 +55,14 @@ std::future<void> Session::call(std::function<void(Connection&)> work) {
     touch();
     const auto task = std::make_shared<std::packaged_task<void(Connection&)>>(std::move(work));
     std::future<void> done = task->get_future();
-    const std::lock_guard lock(mutex_);
+    const std::lock_guard lock(program_->mutex);
     if (loop_) loop_->post([this, task] { (*task)(*connection_); });
     return done;
 }
 
-void Session::serve(const client::Access& access, ControllerRole role, Duration patience) {
-    Connection connection(*loop_, access, role, inbox);
-    connection.plant.connect(patience);
+void Session::serve(const client::AreaAccess& plant, Duration patience) {
+    Connection connection(*loop_, plant, role, inbox);
+    if (area.empty()) connection.plant.connect(patience);
     connection_ = &connection;
     connected_.set_value();
     const net::Ticker review(*loop_, tick, [&] {
@@ -68,11 +78,11 @@ void Session::serve(const client::Access& access, ControllerRole role, Duration 
 void Session::pause_while_program_hangs() {
     const std::optional<Duration> limit = connection_->commands_overdue_after();
     if (!limit) return;
-    std::unique_lock lock(mutex_);
-    const auto is_alive = [&] { return ended_ || net::machine_now() <= last_touch_ + *limit + tick; };
+    std::unique_lock lock(program_->mutex);
+    const auto is_alive = [&] { return ended_ || net::machine_now() <= program_->last_touch + *limit + tick; };
     if (is_alive()) return;
     const net::MachineTime paused = net::machine_now();
-    touched_.wait(lock, is_alive);
+    program_->touched.wait(lock, is_alive);
     connection_->on_resumed(net::machine_now() - paused);
 }
 

@@ -15,11 +15,22 @@ struct Closed : std::runtime_error {
     Closed() : std::runtime_error("the connection to the plant is closed") {}
 };
 
+/// What the sessions of a complex's areas share. A call about one area shows all of them that the program is alive.
+struct Program {
+    std::mutex mutex;  ///< Guards those sessions.
+    std::condition_variable touched;
+    net::MachineTime last_touch = net::machine_now();
+    Doorbell doorbell;
+};
+
 /// Runs a client on a thread of its own, which never needs the GIL, so that its links are served whatever Python does.
 /// Any thread may call it. See journal/python-client.md.
 class Session {
+    std::shared_ptr<Program> program_;
+
 public:
-    Session(client::Access access, ControllerRole role, Duration patience);
+    /// A plant by itself has no area's name, and its lists are awaited for `patience`. An area's are not awaited.
+    Session(client::AreaAccess plant, ControllerRole given_role, Duration patience, std::shared_ptr<Program> program);
     ~Session();
 
     /// Ready once the plant's lists are known. It may hold what `ControllerClient::connect` threw.
@@ -28,22 +39,23 @@ public:
     std::future<void> call(std::function<void(Connection&)> work);
     /// Notes that the program is alive. Throws `Closed`, or what ended the client's thread.
     void touch();
+    /// Begins `close`.
+    void stop();
     /// As `ControllerClient::finish`, and then ends the links.
     void close();
     /// The child of a fork has neither the thread nor the right to the links.
     [[nodiscard]] bool inherited() const;
 
-    Inbox inbox;
+    const std::string area;
+    const ControllerRole role;
+    Inbox inbox{program_->doorbell};
 
 private:
-    void serve(const client::Access& access, ControllerRole role, Duration patience);
+    void serve(const client::AreaAccess& plant, Duration patience);
     void pause_while_program_hangs();
 
-    std::mutex mutex_;
-    std::condition_variable touched_;
     std::unique_ptr<net::Loop> loop_ = std::make_unique<net::Loop>();
     Connection* connection_ = nullptr;
-    net::MachineTime last_touch_ = net::machine_now();
     std::exception_ptr ended_;
     std::promise<void> connected_;
     pid_t process_;

@@ -8,13 +8,15 @@
 Durations are in seconds, and times are datetimes with a time zone.
 """
 from ._native import Reading
+from .complex import ComplexClient, connect_complex
 from .plant import Event, IncompleteHistory, Plant, Role, connect
 from .records import (ChargeChange, ConfirmedCommand, FailSafe, Flow, FlowState, FlowStatus, GatewayStatus, Outcome,
                       PlantChange, Quality, StoredCommand, StoredStatus, StoredValue, Variable)
 from .valve import Command, CommandError, NotSent, Unconfirmed, Valve
 
 __all__ = [
-    "ChargeChange", "Command", "CommandError", "ConfirmedCommand", "Event", "FailSafe", "Flow", "FlowState",
-    "FlowStatus", "GatewayStatus", "IncompleteHistory", "NotSent", "Outcome", "Plant", "PlantChange", "Quality",
-    "Reading", "Role", "StoredCommand", "StoredStatus", "StoredValue", "Unconfirmed", "Valve", "Variable", "connect",
+    "ChargeChange", "Command", "CommandError", "ComplexClient", "ConfirmedCommand", "Event", "FailSafe", "Flow",
+    "FlowState", "FlowStatus", "GatewayStatus", "IncompleteHistory", "NotSent", "Outcome", "Plant", "PlantChange",
+    "Quality", "Reading", "Role", "StoredCommand", "StoredStatus", "StoredValue", "Unconfirmed", "Valve", "Variable",
+    "connect", "connect_complex",
 ]

@@ -1,11 +1,11 @@
 """The connection to a plant."""
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from datetime import datetime
-from typing import Any, Literal
+from typing import Any, Literal, Self
 
 from . import _native
-from ._native import Reading, RowKind
+from ._native import NameKind, Reading, RowKind
 from .records import (ChargeChange, FailSafe, Flow, FlowStatus, GatewayStatus, PlantChange, StoredCommand,
                       StoredStatus, StoredValue, microseconds)
 from .valve import Valve
@@ -24,10 +24,14 @@ def connect(access: str | os.PathLike[str] | None = None, *, role: Role = "obser
     An observer only reads. A primary or a standby may command, and writes its flows' status into the history.
     Raises ConnectionError if no gateway answers in time, and ValueError for a folder that won't do.
     """
+    return Plant([_native.Session(_folder(access), role, _duration(timeout))], role)
+
+
+def _folder(access: str | os.PathLike[str] | None) -> str:
     folder = os.environ.get("PUNCTUAL_ACCESS") if access is None else os.fspath(access)
     if not folder:
         raise ValueError("name a client's folder, or set PUNCTUAL_ACCESS")
-    return Plant(_native.Session(folder, role, _duration(timeout)), role)
+    return folder
 
 
 def _duration(seconds: float) -> float:
@@ -39,11 +43,11 @@ def _duration(seconds: float) -> float:
 class Plant:
     """From `connect`. Any thread may use it, but no child of a fork. A name that the plant lacks raises ValueError."""
 
-    def __init__(self, session: _native.Session, role: Role) -> None:
-        self._session = session
+    def __init__(self, sessions: Sequence[_native.Session], role: Role) -> None:
+        self._sessions = tuple(sessions)
         self.role = role
 
-    def __enter__(self) -> "Plant":
+    def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *exception: object) -> None:
@@ -54,54 +58,59 @@ class Plant:
 
         Later calls, and those that wait on other threads, raise ConnectionError.
         """
-        self._session.close()
+        _native.close(self._sessions)
 
     def flows(self) -> list[Flow]:
-        return self._session.flows()
+        return [flow for session in self._listed() for flow in session.flows()]
 
     def flow(self, name: str) -> Flow:
-        return self._session.flow(name)[1]
+        session, bare = self._locate(name, NameKind.flow)
+        return session.flow(bare)[1]
 
     def status(self, flow: str) -> FlowStatus:
         """A flow is pending until it is subscribed to, or opened as a valve."""
-        return self._session.status(flow)
+        session, bare = self._locate(flow, NameKind.flow)
+        return session.status(bare)
 
     def gateways(self) -> list[GatewayStatus]:
-        return self._session.gateways()
+        return [gateway for session in self._listed() for gateway in session.gateways()]
 
     def subscribe(self, *names: str) -> None:
         """Asks for the readings and status of these flows, loops or devices, or else of all that are listed now."""
-        self._session.subscribe(names, True)
+        self._subscribe(names, True)
 
     def unsubscribe(self, *names: str) -> None:
         """Readings that were sent while a flow was admitted are still given."""
-        self._session.subscribe(names, False)
+        self._subscribe(names, False)
 
     def readings(self, duration: float | None = None) -> Iterator[Reading]:
         """The readings of the subscribed flows, for so many seconds or for ever: each once, in order and on time.
 
         One whose deadline passes before the program takes it is dropped, and counts as a miss of its flow.
         """
-        return self._session.events(False, None if duration is None else _duration(duration))
+        return _native.events(self._sessions, False, None if duration is None else _duration(duration))
 
     def events(self, duration: float | None = None) -> Iterator[Event]:
         """The same readings, and before them every change that is waiting."""
-        return self._session.events(True, None if duration is None else _duration(duration))
+        return _native.events(self._sessions, True, None if duration is None else _duration(duration))
 
     @property
     def late_readings(self) -> int:
         """How many came in time, and were dropped because the program did not take them in time."""
-        return self._session.late_readings()
+        return sum(session.late_readings() for session in self._sessions)
 
     @property
     def lost_changes(self) -> int:
         """How many `events` will never give, because 100,000 later ones were waiting."""
-        return self._session.lost_changes()
+        return sum(session.lost_changes() for session in self._sessions)
 
     def valve(self, flow: str) -> Valve:
         if self.role == "observer":
             raise PermissionError('an observer may not command valves: connect with role="primary"')
-        return Valve(self._session, flow)
+        session, bare = self._locate(flow, NameKind.flow)
+        if session.observes():
+            raise PermissionError(f"this credential may not command valves in {session.area}")
+        return Valve(session, bare)
 
     def history(self, flow: str, start: datetime | None = None, end: datetime | None = None) -> Iterator[StoredValue]:
         """A sensor's readings, or a valve's receipts and fail-safe actions, from `start` and before `end`.
@@ -119,15 +128,31 @@ class Plant:
                        end: datetime | None = None) -> Iterator[StoredStatus]:
         return self._rows(flow, RowKind.status, start, end)
 
+    def _listed(self) -> Sequence[_native.Session]:
+        """The sessions, once each has had its chance to get its lists."""
+        return self._sessions
+
+    def _locate(self, name: str, kind: NameKind) -> tuple[_native.Session, str]:
+        """The session that a name belongs to, and what it is called there."""
+        return self._sessions[0], name
+
+    def _subscribe(self, names: Sequence[str], wanted: bool) -> None:
+        parts: dict[_native.Session, list[str]] = {}
+        for session, bare in [self._locate(name, NameKind.any) for name in names]:
+            parts.setdefault(session, []).append(bare)
+        for session, own in (parts or {session: [] for session in self._sessions}).items():
+            session.subscribe(own, wanted)
+
     def _rows(self, flow: str, kind: RowKind, start: datetime | None, end: datetime | None) -> Iterator[Any]:
         span = microseconds(start), microseconds(end)
         if start and end and start > end:
             raise ValueError("start is later than end")
+        session, bare = self._locate(flow, NameKind.past_flow)
         serial: int | None = 0
         incomplete = ""
         while serial is not None:
-            rows, serial, doubt = self._session.history(flow, kind, *span, serial)
+            rows, serial, doubt = session.history(bare, kind, *span, serial)
             incomplete = incomplete or doubt
             yield from rows
         if incomplete:
-            raise IncompleteHistory(incomplete)
+            raise IncompleteHistory(f"{session.area}: {incomplete}" if session.area else incomplete)

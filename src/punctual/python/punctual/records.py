@@ -104,8 +104,9 @@ class FailSafe:
 
 @dataclass(frozen=True, slots=True)
 class PlantChange:
-    """The plant's lists of devices and flows have changed."""
+    """The plant's lists of devices and flows have changed, or those of a complex's area have come."""
     version: int
+    area: str = ""
 
 
 @dataclass(frozen=True, slots=True)

@@ -49,6 +49,7 @@ class Valve:
         self._session = session
         self._number, flow = session.flow(name)
         self.name = flow.name
+        self._bare_name = name
         session.open_valve(self._number)
         self._open = True
 
@@ -73,7 +74,7 @@ class Valve:
         give_up = time.monotonic() + timeout
         while True:
             number = self._require_open()
-            status = self._session.status(self.name)
+            status = self._session.status(self._bare_name)
             if status.can_command and (status.state == "admitted" or not promised):
                 return
             if time.monotonic() >= give_up:
