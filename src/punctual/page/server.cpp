@@ -33,33 +33,55 @@ bool names_this_server(const std::string& host, const std::string& address) {
            (std::regex_match(host, own_name) || host.substr(0, host.rfind(':')) == address);
 }
 
-/// Finds what a path asks for: the whole source, or under /zoom/SECONDS/ a part of a long record.
+/// Finds what a path asks for: an area of a complex, or else the whole source, or under /zoom/SECONDS/ a part of a long
+/// record.
 class Sources {
 public:
-    static constexpr std::string_view prefix = "(?:/zoom/([0-9]{1,9}))?";
+    explicit Sources(Source& whole) : whole_(&whole) {}
+    explicit Sources(const Front& front) : front_(&front) {}
 
-    explicit Sources(Source& whole) : whole_(whole) {}
+    /// What every path begins with. It has one group.
+    [[nodiscard]] std::string_view prefix() const {
+        return front_ != nullptr ? "/([^/]{1,255})" : "(?:/zoom/([0-9]{1,9}))?";
+    }
 
     /// Answers 404 if there is no such part.
     template <class Use>
     void use(const Request& request, Response& response, const Use& use) {
-        if (!request.matches[1].matched) {
-            const std::scoped_lock lock(whole_.mutex);
-            return use(whole_);
+        if (front_ != nullptr || !request.matches[1].matched) {
+            Source* source = front_ != nullptr ? area(request.matches[1], response) : whole_;
+            if (source == nullptr) return;
+            const std::scoped_lock lock(source->mutex);
+            return use(*source);
         }
-        if (!whole_.zoom) {
+        if (!whole_->zoom) {
             response.status = 404;
             return;
         }
         const TrueTime around{std::chrono::seconds{std::stoll(request.matches[1])}};
         const std::scoped_lock lock(mutex_);
-        if (!part_ || around != around_) part_ = whole_.zoom(around);
+        if (!part_ || around != around_) part_ = whole_->zoom(around);
         around_ = around;
         use(*part_);
     }
 
 private:
-    Source& whole_;
+    Source* area(const std::string& name, Response& response) const {
+        const auto found = std::ranges::find(front_->areas, name, &AreaSlot::name);
+        const bool is_listed = found != front_->areas.end();
+        const auto [source, trouble] = is_listed ? found->standing() : AreaSlot::Standing{};
+        if (source != nullptr) return source;
+        response.status = is_listed ? 503 : 404;
+        if (is_listed) {
+            response.set_header("Refresh", "2");
+            response.set_content(fmt::format("{} has not answered yet.\n{}\n", name, trouble),
+                                 "text/plain; charset=utf-8");
+        }
+        return nullptr;
+    }
+
+    Source* whole_ = nullptr;
+    const Front* front_ = nullptr;
     std::mutex mutex_;
     TrueTime around_;
     std::unique_ptr<Source> part_;  ///< The last that was asked for.
@@ -67,7 +89,7 @@ private:
 
 void add_routes(httplib::Server& http, const std::shared_ptr<Sources>& sources) {
     const auto get = [&](std::string_view path, auto answer) {
-        http.Get(fmt::format("{}/{}", Sources::prefix, path), [=](const Request& request, Response& response) {
+        http.Get(fmt::format("{}/{}", sources->prefix(), path), [=](const Request& request, Response& response) {
             sources->use(request, response,
                          [&](const Source& source) { answer(source, request.matches[2], response); });
         });
@@ -85,7 +107,7 @@ void add_routes(httplib::Server& http, const std::shared_ptr<Sources>& sources) 
             return response.set_content(flow_document(source, flow), json_type);
         response.status = 404;
     });
-    const std::string links = fmt::format("{}/{}", Sources::prefix, R"(links/([0-9]{1,12})(?:/([0-9]{1,9}))?\.json)");
+    const std::string links = fmt::format("{}/{}", sources->prefix(), R"(links/([0-9]{1,12})(?:/([0-9]{1,9}))?\.json)");
     http.Get(links, [sources](const Request& request, Response& response) {
         const auto device = request.matches[3].matched ? std::optional(std::stoul(request.matches[3])) : std::nullopt;
         std::function<std::string()> document;
@@ -102,6 +124,17 @@ void add_routes(httplib::Server& http, const std::shared_ptr<Sources>& sources) 
         get(file.name == "index.html" ? "" : file.name, [&file](const Source&, const std::string&, Response& response) {
             response.set_content(file.text.data(), file.text.size(), type_of(file.name));
         });
+    }
+}
+
+void add_front_routes(httplib::Server& http, const Front& front) {
+    http.Get(R"(/complex\.json)",
+             [&front](const Request&, Response& response) { response.set_content(front_document(front), json_type); });
+    for (const WebFile& file : web_files()) {
+        http.Get(fmt::format("/{}", file.name == "front.html" ? "" : file.name),
+                 [&file](const Request&, Response& response) {
+                     response.set_content(file.text.data(), file.text.size(), type_of(file.name));
+                 });
     }
 }
 
@@ -161,6 +194,17 @@ struct Server::Parts {
 };
 
 Server::Server(Source& source, const std::string& address, std::uint16_t port) : parts_(std::make_unique<Parts>()) {
+    add_routes(parts_->http, std::make_shared<Sources>(source));
+    listen(address, port);
+}
+
+Server::Server(const Front& front, const std::string& address, std::uint16_t port) : parts_(std::make_unique<Parts>()) {
+    add_front_routes(parts_->http, front);
+    add_routes(parts_->http, std::make_shared<Sources>(front));
+    listen(address, port);
+}
+
+void Server::listen(const std::string& address, std::uint16_t port) {
     httplib::Server& http = parts_->http;
     http.set_payload_max_length(0);
     http.set_tcp_nodelay(true);
@@ -180,7 +224,6 @@ Server::Server(Source& source, const std::string& address, std::uint16_t port) :
         response.set_content("This page can only be read, and only by its address or as localhost.\n", "text/plain");
         return httplib::Server::HandlerResponse::Handled;
     });
-    add_routes(http, std::make_shared<Sources>(source));
     const int bound = port == 0 ? http.bind_to_any_port(address) : http.bind_to_port(address, port) ? port : -1;
     if (bound < 0)
         throw BadInput(fmt::format("cannot listen on {} port {}: choose another with --port", address, port));

@@ -3,7 +3,7 @@
 #include <memory>
 #include <string>
 
-#include "punctual/page/source.hpp"
+#include "punctual/page/front.hpp"
 
 namespace punctual::page {
 
@@ -12,6 +12,8 @@ class Server {
 public:
     /// Port 0 takes any that is free. Throws BadInput if it can't listen there.
     Server(Source& source, const std::string& address, std::uint16_t port);
+    /// The front page, and each area's own under /AREA/.
+    Server(const Front& front, const std::string& address, std::uint16_t port);
     ~Server();
     Server(const Server&) = delete;
     Server& operator=(const Server&) = delete;
@@ -20,6 +22,9 @@ public:
 
 private:
     struct Parts;
+
+    void listen(const std::string& address, std::uint16_t port);
+
     std::unique_ptr<Parts> parts_;
 };
 

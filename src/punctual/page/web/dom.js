@@ -121,6 +121,17 @@ export function startText(plant, { since_s, or_earlier }) {
   return timeText(plant, since_s) + (or_earlier ? " or earlier" : "");
 }
 
+/** @param {string} cause @param {{name: string, role: string} | null} blamed */
+export function alarmLabel(cause, blamed) {
+  const title = cause.charAt(0).toUpperCase() + cause.slice(1) || "Marked";
+  if (blamed === null) return title;
+  const { name, role } = blamed;
+  if (cause === "on trial") return `On trial after trouble at ${name}`;
+  if (cause === "busy relay" && role === "gateway") return `Busy gateway: ${name}`;
+  // A repeater is never heard, so nothing shows that it is the one that has stopped.
+  return role === "repeater" && cause === "device silent" ? `Devices silent behind ${name}` : `${title}: ${name}`;
+}
+
 /** @param {number} devices */
 export function unroutedText(devices) {
   if (devices === 0) return "";

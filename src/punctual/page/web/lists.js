@@ -1,4 +1,4 @@
-import { button, counted, element, find, gatewayTone, refill, setText, startText, timeText } from "./dom.js";
+import { alarmLabel, button, counted, element, find, gatewayTone, refill, setText, startText, timeText } from "./dom.js";
 /** @typedef {import("./types.js").Plant} Plant */
 /** @typedef {import("./types.js").Moment} Moment */
 /** @typedef {import("./types.js").Filter} Filter */
@@ -44,13 +44,7 @@ export function showGateways(plant, moment) {
 
 /** @param {Plant} plant @param {Alarm} alarm */
 export function labelOf(plant, alarm) {
-  const title = alarm.title.charAt(0).toUpperCase() + alarm.title.slice(1) || "Marked";
-  if (alarm.blame === null) return title;
-  const { name, role } = plant.devices[alarm.blame];
-  if (alarm.title === "on trial") return `On trial after trouble at ${name}`;
-  if (alarm.title === "busy relay" && role === "gateway") return `Busy gateway: ${name}`;
-  // A repeater is never heard, so nothing shows that it is the one that has stopped.
-  return role === "repeater" && alarm.title === "device silent" ? `Devices silent behind ${name}` : `${title}: ${name}`;
+  return alarmLabel(alarm.title, alarm.blame === null ? null : plant.devices[alarm.blame]);
 }
 
 /** @param {Plant} plant @param {Moment} moment @param {string} chosen @param {(filter: Filter) => void} onFilter */

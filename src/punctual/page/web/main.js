@@ -5,6 +5,7 @@ import { STATES, scrollToRow, showAlarms, showFlows, showGateways, showStates, t
 import { PlantMap, wayUp } from "./map.js";
 import { showEvents, showLoads } from "./panels.js";
 import { scrubWith } from "./scrub.js";
+import { fetchJson, showTrouble } from "./server.js";
 import { showValues } from "./values.js";
 /** @typedef {import("./types.js").Plant} Plant */
 /** @typedef {import("./types.js").Moment} Moment */
@@ -20,21 +21,6 @@ const zoomed = /\/zoom\/\d+\/$/.test(location.pathname);
 const TABS = ["alarms", "events", "loads", "links"];
 /** The last that the server can be asked for. */
 const LAST_STEP = 1e11;
-
-/** @param {string} path */
-async function fetchJson(path) {
-  const patience = new AbortController();
-  setTimeout(() => patience.abort("no answer in 5 s"), 5000);
-  const response = await fetch(path, { signal: patience.signal });
-  if (!response.ok) throw new Error(`${path}: ${response.status}`);
-  return response.json();
-}
-
-/** @param {unknown} error */
-function showTrouble(error) {
-  find("trouble", HTMLElement).hidden = error === null;
-  setText("trouble", `punctual view does not answer, so what is shown is old (${error}).`);
-}
 
 /** @param {Plant} plant @param {Moment} moment */
 function showHeading({ name, summary, links }, moment) {

@@ -51,5 +51,13 @@
  *
  * What the user has narrowed the flows to. It goes by names, since places change with the plant's lists.
  * @typedef {{key: string, label: string, flows: (plant: Plant, moment: Moment) => number[]}} Filter
+ *
+ * A complex's front page. An area's `now` is null until it has first answered. `flows` counts them by state.
+ * @typedef {{title: string, blame: {name: string, role: string} | null, reason: string, flows: number}} BriefAlarm
+ * @typedef {{answers: boolean, gateways: number, working_gateways: number, flows: Record<string, number>,
+ *            on_time_per_s: number, alarms: BriefAlarm[]}} AreaNow
+ * @typedef {{name: string, trouble: string, now: AreaNow | null}} Area
+ * @typedef {{name: string, areas: string[], state: string, flow: string, reason: string}} JoinedLoop
+ * @typedef {{name: string, areas: Area[], loops: JoinedLoop[], loops_across: number}} Front
  */
 export {};

@@ -59,8 +59,7 @@ class ComplexClient(Plant):
         if place is None:
             place = _native.locate(self._listed(), name, kind)
         session = self._sessions[place]
-        if kind != _native.NameKind.any:
-            self._await([session])
-            if why := session.why_unanswered():
-                raise ConnectionError(f"{session.area}: {why}")
+        self._await([session])
+        if kind != _native.NameKind.any and (why := session.why_unanswered()):
+            raise ConnectionError(f"{session.area}: {why}")
         return session, bare
