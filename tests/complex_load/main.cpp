@@ -44,8 +44,8 @@ void print_received(const char* who, const Machine& machine) {
 }
 
 void run(const Settings& settings) {
-    World world{.random = Random(settings.seed), .directory = directory_of(settings.areas)};
-    if (settings.alarm) world.alarm = World::start + 1s * *settings.alarm;
+    World world{.random = Random(settings.seed), .directory = directory_of(settings.areas), .seed = settings.seed};
+    if (settings.alarm) world.alarm.at = 1s * *settings.alarm;
     std::deque<ModelledGateway> gateways;
     std::deque<Room> clients;
     const auto dial_all = [&](Machine& machine, Duration within) {

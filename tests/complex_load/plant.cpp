@@ -39,11 +39,13 @@ Directory with_one_more_sensor(Directory directory) {
     return directory;
 }
 
-std::size_t gateway_of(FlowId flow) { return area_of(flow) * gateways_per_area + number(flow) % gateways_per_area; }
+std::size_t gateway_of(FlowId flow) {
+    return area_of(flow) * gateways_per_area + number(flow) % (gateways_per_area + 1) % gateways_per_area;
+}
 
-bool bursts(FlowId flow) {
+bool bursts(FlowId flow, std::size_t sensors) {
     const std::size_t place = number(flow) % flows_per_area;
-    return place >= 340 && place < 840;
+    return place >= 340 && place < 340 + sensors;
 }
 
 }  // namespace punctual::complex_load

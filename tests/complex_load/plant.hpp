@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "punctual/core/directory.hpp"
+#include "complex_load/traffic.hpp"
 #include "punctual/core/random.hpp"
 #include "punctual/sim/agenda.hpp"
 
@@ -16,9 +16,10 @@ Directory directory_of(std::size_t areas);
 /// Adds a slow sensor, as `punctual apply` would.
 Directory with_one_more_sensor(Directory directory);
 inline std::size_t area_of(FlowId flow) { return number(flow) / flows_per_area; }
+/// Where it is at home. An area's first gateway has twice the devices of each other.
 std::size_t gateway_of(FlowId flow);
-/// Whether it is one of an area's 500 sensors that burst in an alarm.
-bool bursts(FlowId flow);
+/// Whether it bursts in an alarm of so many sensors, of which an area has 928.
+bool bursts(FlowId flow, std::size_t sensors);
 
 /// What happened in one second. Readings and commands count by when they were sent, and at primaries only.
 struct Second {
@@ -38,7 +39,8 @@ struct World {
     sim::Agenda agenda;
     Random random;
     Directory directory;
-    Instant alarm = never;
+    std::uint64_t seed = 0;
+    Alarm alarm;
     std::map<std::int64_t, Second> seconds;
 
     static constexpr Instant start{1000s};

@@ -1,0 +1,1 @@
+"""The parts of complex_bench.py."""
