@@ -32,7 +32,9 @@ public:
              next_command_ += command_period / valves_.size()) {
             const FlowId valve = valves_[commands_++ % valves_.size()];
             if (Second* second = second_of(next_command_ - start_)) ++second->commands;
-            if (port_.status(valve).in_charge) port_.send(valve, payload_of(valve, commands_), next_command_);
+            const Payload payload = payload_of(valve, commands_);
+            if (is_lost_command(payload)) lost_commands_[valve] = next_command_;
+            if (port_.status(valve).in_charge) port_.send(valve, payload, next_command_);
         }
     }
 
@@ -111,8 +113,20 @@ private:
         }
     }
 
-    void on_directory(const Directory& directory) override {
-        for (const FlowEntry& flow : std::vector(directory.flows)) port_.open(flow.spec.id);
+    /// Whether the model has just lost one of the flow's messages, which can mark a flow that has a short record.
+    [[nodiscard]] bool follows_a_loss(FlowId flow) const {
+        const FlowSpec& spec = directory_.flows[number(flow)].spec;
+        const Instant since = port_.now() - spec.deadline - 2s;
+        if (spec.direction == Direction::down) return lost_commands_.contains(flow) && lost_commands_.at(flow) >= since;
+        const Sensor& sensor = sensors_[number(flow)];
+        for (Serial serial = sensor.first_from(since - start_); start_ + sensor.arrival(serial) <= port_.now();
+             ++serial) {
+            if (sensor.is_lost(serial)) return true;
+        }
+        return false;
+    }
+
+    void on_directory(const Directory& /*directory*/) override {
         if (!valves_.empty()) next_command_ = std::min(next_command_, port_.now());
     }
 
@@ -139,7 +153,8 @@ private:
         if (status.state == FlowState::admitted) {
             admitted_.insert(status.flow);
         } else if (admitted_.erase(status.flow) > 0 && port_.now() < start_ + end_) {
-            marks_.push_back({to_seconds(port_.now() - start_), number(status.flow), name(status.cause)});
+            marks_.push_back({to_seconds(port_.now() - start_), number(status.flow),
+                              follows_a_loss(status.flow) ? "mesh" : name(status.cause)});
         }
     }
 
@@ -153,6 +168,7 @@ private:
     std::vector<FlowId> valves_;
     Instant next_command_ = never;
     std::size_t commands_ = 0;
+    std::map<FlowId, Instant> lost_commands_;
 
     std::vector<Second> seconds_;
     Serials got_;
@@ -178,8 +194,10 @@ Json serve(const Part& part, const std::vector<std::string>& names) {
     // A reader's credential makes the historian an observer.
     client::ComplexClient complex(loop, client::read_complex_access(part.path("access"), names),
                                   {.role = role == "standby" ? ControllerRole::standby : ControllerRole::primary});
-    for (const std::string& name : names)
+    for (const std::string& name : names) {
         desks.emplace_back(part, part.orders.at("areas").at(name), complex.area(name));
+        for (const FlowEntry& flow : directory_of(1).flows) complex.open(full_name(name, flow.name));
+    }
     const net::Ticker commands(loop, role == "historian" ? 100ms : 2ms, [&] {
         for (Desk& desk : desks) {
             desk.look();

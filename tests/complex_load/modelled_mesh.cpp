@@ -5,7 +5,6 @@
 namespace punctual::complex_load {
 namespace {
 
-constexpr double command_loss = 0.0005;
 constexpr Duration command_travel = 20ms;
 constexpr Duration receipt_travel = 30ms;
 constexpr Duration sensor_heartbeat = 1350ms;
@@ -138,7 +137,7 @@ void ModelledMesh::learn_serial(FlowId flow, Serial serial) {
 void ModelledMesh::send_command(Instant now, FlowId flow, Serial serial, const Payload& payload, Instant expires,
                                 Handling /*handling*/) {
     const Instant handed_over = now + command_travel;
-    if (devices_.contains(flow) && !random_.chance(command_loss) && handed_over <= expires)
+    if (devices_.contains(flow) && !is_lost_command(payload) && handed_over <= expires)
         receipts_.push_back({flow, serial, payload, handed_over, receipt_travel});
 }
 

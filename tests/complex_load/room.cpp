@@ -37,7 +37,7 @@ void Room::on_wakeup(Instant now) {
         const FlowSpec& valve = valves_[commands_++ % valves_.size()];
         if (role_ == ControllerRole::primary) ++world_.second(next_command_).commands;
         if (now < next_command_ + command_period)
-            controller_.send(valve.id, Payload(valve.payload_bytes, 2), next_command_);
+            controller_.send(valve.id, payload_of(valve.id, commands_), next_command_);
     }
 }
 

@@ -56,4 +56,6 @@ Payload payload_of(FlowId flow, Serial serial) {
     return payload;
 }
 
+bool is_lost_command(const Payload& payload) { return ByteReader(view(payload)).take_uint(payload.size()) % 2000 == 0; }
+
 }  // namespace punctual::complex_load

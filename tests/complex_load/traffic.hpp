@@ -37,5 +37,7 @@ private:
 
 /// Differs from one reading to the next, so that a wrong one shows.
 Payload payload_of(FlowId flow, Serial serial);
+/// Whether the mesh loses a command, which follows from its value.
+bool is_lost_command(const Payload& payload);
 
 }  // namespace punctual::complex_load

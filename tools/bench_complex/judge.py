@@ -10,6 +10,8 @@ from .layout import WARM_UP_S, Layout
 Report = dict[str, Any]
 MOST_MISSED = 0.001
 MOST_P99_MS = 5
+# One in a hundred of an area's flows. The mesh's own losses keep a few marked at any time.
+MOST_UNADMITTED = 26
 ROLES = "gateway", "primary", "standby", "historian"
 
 
@@ -135,17 +137,19 @@ class Judge:
     def marks(self) -> None:
         causes: Counter[str] = Counter()
         upset = []
+        of_mesh = 0
         for area in self.layout.names:
             desk = self.desk(area, "primary")
-            marks = [cause for at, _, cause in desk["marks"] if at >= WARM_UP_S]
+            marks = [cause for at, _, cause in desk["marks"] if at >= WARM_UP_S and cause != "mesh"]
+            of_mesh += sum(at >= WARM_UP_S and cause == "mesh" for at, _, cause in desk["marks"])
             if area in self.upset:
-                upset.append(f"{area} {len(marks)} ({desk['unadmitted_at_end']} not back)")
+                upset.append(f"{area} {len(marks)}")
             else:
                 causes.update(marks)
-            if desk["unadmitted_at_alarm"]:
-                self.shortfalls.append(f"{area} began the alarm with {desk['unadmitted_at_alarm']} flows not admitted")
-        self.lines.append(f"marks in upset areas: {', '.join(upset) or 'none'}; in the other "
-                          f"{self.layout.areas - len(self.upset)}: {dict(causes) or 'none'}")
+            if (unadmitted := max(desk["unadmitted_at_alarm"], desk["unadmitted_at_end"])) > MOST_UNADMITTED:
+                self.shortfalls.append(f"{area} began or ended the alarm with {unadmitted} flows not admitted")
+        self.lines.append(f"marks: {of_mesh} after the mesh's own losses; others in upset areas: "
+                          f"{', '.join(upset) or 'none'}; elsewhere: {dict(causes) or 'none'}")
         if causes:
             self.shortfalls.append(f"{causes.total()} marks in areas that had no fault")
 
