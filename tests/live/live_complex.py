@@ -30,6 +30,9 @@ class ComplexTest(LiveTest):
 
     def run_areas(self, *arguments: str | Path, until_heard: tuple[str, ...] = AREAS) -> subprocess.Popen[str]:
         run = self.start("run", self.complex, *arguments)
+        # The areas outlive a run that is killed, for as long as they take to stop in good order.
+        self.addCleanup(run.wait)
+        self.addCleanup(run.terminate)
         for area in until_heard:
             eventually(lambda: self.readings(self.complex, f"{area}:"))
         return run

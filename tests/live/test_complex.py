@@ -140,7 +140,7 @@ class Complex(ComplexTest):
         self.assertEqual(len({(folder / "authority.pem").read_text()
                               for folder in (self.scratch / "older", state / "south", state / "east")}), 3)
 
-        self.start("run", self.complex, "--addresses", addresses, "--state", state)
+        self.run_areas("--addresses", addresses, "--state", state, until_heard=())
         eventually(lambda: {line["area"] for line in self.readings("--state", state)} == set(AREAS))
 
         shutil.copy(addresses / "north.toml", addresses / "east.toml")
