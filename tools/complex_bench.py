@@ -43,6 +43,7 @@ def parse() -> argparse.Namespace:
         verb.add_argument("--port", type=int, default=12000, help="the first gateway's; each has the next")
         verb.add_argument("--no-faults", dest="faults", action="store_false")
         verb.add_argument("--seed", type=int, default=1)
+    run.add_argument("--data", type=Path, help="a new folder for the gateways' disks; default: in the run's")
     run.set_defaults(gateway_hosts=[LOOPBACK], client_hosts=[LOOPBACK])
     setup.add_argument("--gateway-hosts", nargs="+", required=True)
     setup.add_argument("--client-hosts", nargs="+", required=True)
@@ -84,7 +85,8 @@ def main() -> int:
     if options.verb == "setup":
         print(f"Each host's command ends {layout.exit_s} s after --zero.")
         return 0
-    disks, reports = options.folder / "disks", options.folder / "reports"
+    disks, reports = options.data or options.folder / "disks", options.folder / "reports"
+    disks.mkdir()
     run_host(options.program, options.folder, LOOPBACK, time.time() + 3 + layout.areas / 5, disks, reports)
     status = report(options.folder, [reports])
     if status != 3:

@@ -12,7 +12,8 @@ from live_complex import write_complex  # noqa: E402
 ODD_NAME = "<i>east & #1?"
 BYTES_A_SECOND = """
 const fetched = performance.getEntriesByType("resource").filter((entry) => entry.name.endsWith("complex.json"));
-return 1000 * fetched.reduce((sum, entry) => sum + entry.transferSize, 0) / (fetched.at(-1).startTime - fetched[0].startTime)
+const bytes = fetched.reduce((sum, entry) => sum + entry.transferSize, 0);
+return 1000 * bytes / (fetched.at(-1).startTime - fetched[0].startTime)
 """
 
 
@@ -27,7 +28,7 @@ class FrontPage(PageTest):
         run = self.start("run", site, "--state", state)
         self.wait_for(lambda: len(list(state.glob("*/scratch"))) == 3)
         self.browser.get(self.live_view(site, state))
-        self.wait_for(lambda: all("3 of 3 gateways working" in self.card(area) for area in ("north", "south", ODD_NAME)))
+        self.wait_for(lambda: all("3 of 3 gateways" in self.card(area) for area in ("north", "south", ODD_NAME)))
         run.terminate()
         self.wait_for_text("#subtitle", f"no answer from north, south, {ODD_NAME}")
         run.wait()

@@ -27,7 +27,8 @@ protected:
 };
 
 TEST_F(ComplexFile, KeepsTheOrderOfItsLinesAsAnEditorOnWindowsSavesThem) {
-    const Complex complex = read("\xef\xbb\xbfname = 'estuary'\r\n[areas]\r\nsouth = 's'\r\n\"Süd 2\" = '/srv/two'\r\nnorth = 'n'\r\n");
+    const Complex complex =
+        read("\xef\xbb\xbfname = 'estuary'\r\n[areas]\r\nsouth = 's'\r\n\"Süd 2\" = '/srv/two'\r\nnorth = 'n'\r\n");
     EXPECT_EQ(complex.name, "estuary");
     EXPECT_THAT(complex.area_names(), ElementsAre("south", "Süd 2", "north"));
     EXPECT_EQ(complex.areas[0].folder, scratch_.path() / "s");

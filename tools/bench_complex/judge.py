@@ -54,7 +54,8 @@ class Judge:
         self.lines: list[str] = []
         self.wrongs: list[str] = []
         self.shortfalls: list[str] = []
-        restarted = {name.partition(".")[0] for name, report in self.reports.items() if not report.get("first_start", True)}
+        restarted = {name.partition(".")[0] for name, report in self.reports.items()
+                     if not report.get("first_start", True)}
         self.upset = restarted | ({layout.cut[0]} if layout.cut[1] else set())
 
     def judge(self) -> None:
@@ -131,7 +132,7 @@ class Judge:
             readings += sum(second["offered"] for second in primary) / len(primary)
             commands += sum(second["commands"] for second in primary) / len(primary)
             confirmed += sum(second["confirmed"] for second in primary + standby) / len(primary)
-        self.lines.append(f"{readings + commands:,.0f} messages/s for {self.layout.seconds} s, of which {commands:,.0f} "
+        self.lines.append(f"{readings + commands:,.0f} messages/s for {self.layout.seconds} s, with {commands:,.0f} "
                           f"commands; {1 - confirmed / commands:.2%} of those unconfirmed (the model loses 0.05%)")
 
     def marks(self) -> None:
@@ -175,8 +176,8 @@ class Judge:
             if doubt := asked.pop("doubt"):
                 self.shortfalls.append(f"history of {area} is in doubt: {doubt}")
             answers.update(asked)
-        self.lines.append(f"{acknowledged:,} readings were handed over: {on_none} are on no disk, {on_one} on only one, "
-                          f"{wrong} wrong; `history` was asked for {answers['asked']:,} and lacks {answers['absent']}")
+        self.lines.append(f"{acknowledged:,} readings were handed over: {on_none} are on no disk, {on_one} on only "
+                          f"one, {wrong} wrong; `history` lacks {answers['absent']} of {answers['asked']:,}")
         if on_none or on_one or answers["absent"]:
             self.wrongs.append("acknowledged readings are not safe")
         if wrong:

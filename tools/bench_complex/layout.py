@@ -95,7 +95,8 @@ class Layout:
             cut_orders = {"cut_s": cut.start, "mend_s": cut.stop} if cut and area == cut_area else {}
             for place, (gateway, address) in enumerate(self.addresses_of(area).items()):
                 orders = {"role": "gateway", "gateway": place, "area": self.traffic_of(area), **times, **cut_orders}
-                parts.append(Part(f"{area}.{gateway}", address.rpartition(":")[0], f"gateways/{area}/{gateway}", orders))
+                host = address.rpartition(":")[0]
+                parts.append(Part(f"{area}.{gateway}", host, f"gateways/{area}/{gateway}", orders))
             for client in self.clients_of(area):
                 clients.setdefault(client, {})[area] = self.traffic_of(area)
         for place, (client, areas) in enumerate(sorted(clients.items())):

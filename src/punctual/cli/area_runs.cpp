@@ -7,28 +7,14 @@
 #include "punctual/plant/words.hpp"
 
 namespace punctual::cli {
-namespace {
-
-std::filesystem::path scenario_file_of(const Area& area, std::filesystem::path name) {
-    if (name.extension() != ".toml") name += ".toml";
-    return area.folder / "scenarios" / name;
-}
-
-}  // namespace
 
 std::vector<AreaRun> load_area_runs(const RunOptions& options, const Complex& complex) {
-    if (options.scenario_file && options.scenario_file->has_parent_path()) {
-        throw BadInput(
-            fmt::format("{}: a complex takes a scenario's name, such as {}, and each area plays its own "
-                        "scenarios/NAME.toml",
-                        options.scenario_file->string(), options.scenario_file->stem().string()));
-    }
     std::vector<AreaRun> runs;
     std::vector<std::string> mistakes;
     for (const Area& area : complex.areas) {
         AreaRun& run = runs.emplace_back(AreaRun{area.name, options});
         run.options.plant.folder = area.folder;
-        if (options.scenario_file) run.options.scenario_file = scenario_file_of(area, *options.scenario_file);
+        if (options.scenario_file) run.options.scenario_file = area.scenario(*options.scenario_file);
         if (options.record) run.options.record = *options.record / area.name;
         try {
             run.plant = run.options.plant.load();

@@ -4,9 +4,11 @@
 #include <nlohmann/json.hpp>
 
 #include "punctual/air/survey.hpp"
+#include "punctual/cli/area_runs.hpp"
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/shared_options.hpp"
 #include "punctual/mesh/frame/message.hpp"
+#include "punctual/planner/borders.hpp"
 #include "punctual/planner/sole_relays.hpp"
 #include "punctual/plant/cautions.hpp"
 #include "punctual/plant/complex.hpp"
@@ -137,6 +139,9 @@ private:
             if (!own.empty()) mistakes.push_back(fmt::format("area {}:\n{}", shown(area.name), fmt::join(own, "\n")));
         }
         throw_all(mistakes);
+        const Site site = site_of(complex, plants);
+        for (const Caution& caution : planner::border_cautions(site, planner::borders_of(site)))
+            fmt::print(stderr, "Warning: {}.\n", caution.text);
 
         const std::map<std::string, std::vector<std::string>> loops = loops_across(complex, plants);
         nlohmann::ordered_json json{{"name", complex.name}, {"areas", {}}, {"loops_across", loops}};

@@ -8,14 +8,8 @@
 
 namespace punctual::cli {
 
-ComplexOptions::ComplexOptions(const PlantOptions& options)
-    : given(options), complex(read_complex(options.folder)), plants(load_areas(complex, options.overrides)) {}
-
-PlantOptions ComplexOptions::plant(std::size_t area) const {
-    PlantOptions options = given;
-    options.folder = complex.areas[area].folder;
-    return options;
-}
+ComplexOptions::ComplexOptions(const RunOptions& options)
+    : complex(read_complex(options.plant.folder)), runs(load_area_runs(options, complex)) {}
 
 std::vector<std::filesystem::path> ComplexOptions::addresses(const std::filesystem::path& folder) const {
     if (std::error_code unreadable; !is_directory(folder, unreadable))
@@ -45,13 +39,13 @@ std::vector<std::filesystem::path> ComplexOptions::states(const std::filesystem:
 std::vector<std::vector<std::string>> ComplexOptions::devices(const std::vector<std::string>& names,
                                                               std::string_view for_all) const {
     std::vector<client::AreaLists> lists;
-    for (std::size_t area = 0; area < plants.size(); ++area)
-        lists.push_back({complex.areas[area].name, &plants[area].directory});
+    lists.reserve(runs.size());
+    for (const AreaRun& run : runs) lists.push_back({run.name, &run.plant.directory});
     const auto has = [](const Directory& directory, std::string_view name) {
         return std::ranges::any_of(directory.devices,
                                    [&](const DeviceEntry& device) { return folded(device.name) == folded(name); });
     };
-    std::vector<std::vector<std::string>> parts(plants.size());
+    std::vector<std::vector<std::string>> parts(runs.size());
     for (const std::string& name : names) {
         if (name == for_all) {
             for (std::vector<std::string>& part : parts) part.push_back(name);

@@ -1,17 +1,15 @@
 #pragma once
 
-#include "punctual/cli/shared_options.hpp"
+#include "punctual/cli/area_runs.hpp"
 #include "punctual/cli/side_by_side.hpp"
-#include "punctual/plant/complex.hpp"
 
 namespace punctual::cli {
 
 /// What `provision` and `run` make of their options for each area of a complex. Every call throws BadInput.
 struct ComplexOptions {
     /// Reads every area, so that a mistake in one changes nothing in another.
-    explicit ComplexOptions(const PlantOptions& options);
+    explicit ComplexOptions(const RunOptions& options);
 
-    [[nodiscard]] PlantOptions plant(std::size_t area) const;
     /// Each area's file in the folder of --addresses. No two may listen at the same place.
     [[nodiscard]] std::vector<std::filesystem::path> addresses(const std::filesystem::path& folder) const;
     /// Each area's folder in that of --state, which is made if need be.
@@ -21,9 +19,8 @@ struct ComplexOptions {
                                                                 std::string_view for_all = {}) const;
     [[nodiscard]] SideBySide on_each(std::function<ExitStatus(std::size_t area)> work) const;
 
-    PlantOptions given;
     Complex complex;
-    std::vector<Plant> plants;
+    std::vector<AreaRun> runs;
 };
 
 }  // namespace punctual::cli

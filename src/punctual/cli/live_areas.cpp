@@ -3,15 +3,10 @@
 #include <fmt/format.h>
 
 #include "punctual/client/flow_choice.hpp"
+#include "punctual/core/names.hpp"
 
 namespace punctual::cli {
 namespace {
-
-std::vector<std::string_view> names_of_areas(const std::vector<LiveArea>& areas) {
-    std::vector<std::string_view> names;
-    for (const LiveArea& area : areas) names.emplace_back(area.name);
-    return names;
-}
 
 /// A short connection to every area, for their lists.
 struct ListsNow {

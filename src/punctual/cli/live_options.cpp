@@ -170,12 +170,17 @@ client::AreaAccess LiveArea::access(LivePlantOptions::Use use) const try {
     throw BadInput(fmt::format("area {}: {}", shown(name), error.what()));
 }
 
+std::vector<std::string_view> names_of_areas(const std::vector<LiveArea>& areas) {
+    std::vector<std::string_view> names;
+    names.reserve(areas.size());
+    for (const LiveArea& area : areas) names.emplace_back(area.name);
+    return names;
+}
+
 std::vector<client::AreaAccess> access_for(const std::vector<LiveArea>& areas, const std::vector<std::string>& names,
                                            LivePlantOptions::Use use) {
-    std::vector<std::string_view> known;
-    for (const LiveArea& area : areas) known.emplace_back(area.name);
     std::set<std::optional<std::size_t>> named;
-    for (const std::string& name : names) named.insert(split_name(known, name).area);
+    for (const std::string& name : names) named.insert(split_name(names_of_areas(areas), name).area);
     std::vector<client::AreaAccess> found;
     for (std::size_t place = 0; place < areas.size(); ++place) {
         if (named.empty() || named.contains(std::nullopt) || named.contains(place))

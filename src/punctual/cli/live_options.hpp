@@ -66,6 +66,7 @@ struct LiveArea {
     [[nodiscard]] client::AreaAccess access(LivePlantOptions::Use use) const;
 };
 
+std::vector<std::string_view> names_of_areas(const std::vector<LiveArea>& areas);
 /// The access to each area that `names` may be in: all of them, unless every name has the form AREA:NAME.
 std::vector<client::AreaAccess> access_for(const std::vector<LiveArea>& areas, const std::vector<std::string>& names,
                                            LivePlantOptions::Use use);

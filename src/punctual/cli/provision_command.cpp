@@ -32,7 +32,7 @@ public:
 
     ExitStatus run() override {
         const bool has_areas = is_complex(options_.plant.folder);
-        const ExitStatus status = has_areas ? provision_areas() : provision_plant();
+        const ExitStatus status = has_areas ? provision_areas() : provision_plant(options_.plant.load());
         if (status != ExitStatus::ok) return status;
         fmt::print(
             "  air/                for `punctual air PLANT --folder`\n"
@@ -45,23 +45,22 @@ public:
 
 private:
     ExitStatus provision_areas() {
-        const ComplexOptions areas(options_.plant);
+        const ComplexOptions areas(options_);
         const auto addresses = areas.addresses(addresses_);
         const auto never_ran = areas.devices(never_ran_);
         if (recover_) throw BadInput("--recover is for one area: provision that area's folder by itself");
         const auto states = state_ ? areas.states(*state_) : std::vector<live::Path>();
         const auto provision_area = [&](std::size_t area) {
-            options_.plant = areas.plant(area);
+            options_ = areas.runs[area].options;
             addresses_ = addresses[area];
             never_ran_ = never_ran[area];
             if (state_) state_ = states[area];
-            return provision_plant();
+            return provision_plant(areas.runs[area].plant);
         };
         return areas.on_each(provision_area).run();
     }
 
-    ExitStatus provision_plant() {
-        Plant plant = options_.plant.load();
+    ExitStatus provision_plant(Plant plant) {
         client::Addresses addresses = client::read_addresses(addresses_);
         const live::StateLease lease(state_ ? live::StateFolder{*state_}
                                             : live::usual_state_folder(options_.plant.folder));

@@ -39,50 +39,40 @@ public:
     ExitStatus run() override {
         if (options_.settle_s > 0 && !options_.scenario_file) throw BadInput("--settle needs a scenario");
         settings_.metrics = endpoint_option("--metrics", metrics_);
-        return is_complex(options_.plant.folder) ? run_areas() : run_plant();
+        if (is_complex(options_.plant.folder)) return run_areas();
+        const Plant plant = options_.plant.load();
+        return run_plant(plant, options_.load_scenario(plant));
     }
 
 private:
-    /// What `run` would be given for one area.
-    struct AreaRun {
-        RunOptions options;
-        live::RunSettings settings;
-    };
-
-    [[nodiscard]] std::vector<AreaRun> plan_areas(const ComplexOptions& areas) const {
-        if (options_.record && !options_.scenario_file) throw BadInput("--record needs a scenario");
+    [[nodiscard]] std::vector<live::RunSettings> settings_of(const ComplexOptions& areas) const {
         const auto addresses = settings_.addresses ? areas.addresses(*settings_.addresses) : std::vector<live::Path>();
         const auto elsewhere = areas.devices(settings_.elsewhere, "gateways");
-        std::optional<net::Endpoint> metrics = settings_.metrics;
-        std::vector<AreaRun> runs;
-        for (const Area& area : areas.complex.areas) {
-            const std::size_t place = runs.size();
-            auto& [options, settings] = runs.emplace_back(AreaRun{options_, settings_});
-            options.plant = areas.plant(place);
-            if (options.scenario_file) options.scenario_file = area.scenario(*options.scenario_file);
-            static_cast<void>(options.load_scenario(areas.plants[place]));
-            if (options.record) *options.record /= area.name;
-            if (settings.addresses) settings.addresses = addresses[place];
-            settings.elsewhere = elsewhere[place];
-            settings.metrics = metrics;
-            if (!metrics) continue;
-            const auto next = metrics->port + std::ranges::count(areas.plants[place].directory.devices, Role::gateway,
-                                                                 &DeviceEntry::role);
-            if (next > 65536) throw BadInput("--metrics: there are too few ports above that for all the gateways");
-            metrics->port = static_cast<std::uint16_t>(next);
-        }
         const auto states = settings_.state ? areas.states(*settings_.state) : std::vector<live::Path>();
-        for (std::size_t area = 0; area < states.size(); ++area) runs[area].settings.state = states[area];
-        return runs;
+        std::vector<live::RunSettings> all(areas.runs.size(), settings_);
+        std::ptrdiff_t next_port = settings_.metrics ? settings_.metrics->port : 0;
+        for (std::size_t area = 0; area < all.size(); ++area) {
+            live::RunSettings& own = all[area];
+            own.elsewhere = elsewhere[area];
+            if (own.addresses) own.addresses = addresses[area];
+            if (own.state) own.state = states[area];
+            if (own.metrics) own.metrics->port = static_cast<std::uint16_t>(next_port);
+            next_port +=
+                std::ranges::count(areas.runs[area].plant.directory.devices, Role::gateway, &DeviceEntry::role);
+        }
+        if (next_port > 65536) throw BadInput("--metrics: there are too few ports above that for all the gateways");
+        return all;
     }
 
     ExitStatus run_areas() {
-        const ComplexOptions areas(options_.plant);
-        const std::vector<AreaRun> runs = plan_areas(areas);
+        if (options_.record && !options_.scenario_file) throw BadInput("--record needs a scenario");
+        const ComplexOptions areas(options_);
+        const std::vector<live::RunSettings> settings = settings_of(areas);
         SideBySide task = areas.on_each([&](std::size_t area) {
-            options_ = runs[area].options;
-            settings_ = runs[area].settings;
-            return is_left_alone() ? ExitStatus::ok : run_plant();
+            const AreaRun& own = areas.runs[area];
+            options_ = own.options;
+            settings_ = settings[area];
+            return is_left_alone() ? ExitStatus::ok : run_plant(own.plant, own.scenario);
         });
         nlohmann::ordered_json reports{{"name", areas.complex.name}, {"areas", nlohmann::ordered_json::object()}};
         task.on_output = [&](std::size_t area, std::string_view report) {
@@ -105,9 +95,7 @@ private:
         return true;
     }
 
-    ExitStatus run_plant() {
-        const Plant plant = options_.plant.load();
-        const Scenario scenario = options_.load_scenario(plant);
+    ExitStatus run_plant(const Plant& plant, const Scenario& scenario) {
         settings_.plant_folder = options_.plant.folder;
         settings_.overrides = options_.plant.overrides;
         settings_.scenario_file = options_.scenario_file;

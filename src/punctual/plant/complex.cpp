@@ -106,13 +106,14 @@ std::string area_lines(std::span<const std::string_view> areas) {
     return text;
 }
 
-fs::path Area::scenario(const std::string& scenario_name) const {
-    if (!flaw_in_file_name(scenario_name).empty()) {
-        throw BadInput(
-            fmt::format("a complex takes a scenario's name, which is scenarios/NAME.toml in every area, and not {}",
-                        shown(scenario_name)));
+fs::path Area::scenario(fs::path scenario_name) const {
+    if (scenario_name.has_parent_path()) {
+        throw BadInput(fmt::format(
+            "{}: a complex takes a scenario's name, such as {}, and each area plays its own scenarios/NAME.toml",
+            scenario_name.string(), scenario_name.stem().string()));
     }
-    return folder / "scenarios" / (scenario_name.ends_with(".toml") ? scenario_name : scenario_name + ".toml");
+    if (scenario_name.extension() != ".toml") scenario_name += ".toml";
+    return folder / "scenarios" / scenario_name;
 }
 
 std::vector<Plant> load_areas(const Complex& complex, const std::vector<std::string>& overrides) {

@@ -13,7 +13,7 @@ struct Area {
     std::filesystem::path folder;
 
     /// The area's file of a complex's scenario. Throws BadInput if that is a path, and no name.
-    [[nodiscard]] std::filesystem::path scenario(const std::string& scenario_name) const;
+    [[nodiscard]] std::filesystem::path scenario(std::filesystem::path scenario_name) const;
 };
 
 /// A folder with `complex.toml`, which names a folder for each area. The areas' folders are plants, or else their state

@@ -65,7 +65,7 @@ function showFront({ name, areas, loops, loops_across }) {
   setText("complex-name", name);
   setText("subtitle", counted(areas.length, "area") + (lost.length > 0 ? `; no answer from ${lost.join(", ")}` : ""));
   refill(find("areas", HTMLElement), areas.map(cardOf));
-  setText("loop-count", loops.length < loops_across ? `the worst ${loops.length} of ${loops_across}` : `${loops_across}`);
+  setText("loop-count", (loops.length < loops_across ? `the worst ${loops.length} of ` : "") + loops_across);
   refill(find("loops", HTMLElement), loops.map(rowOf));
 }
 

@@ -1,4 +1,6 @@
-import { alarmLabel, button, counted, element, find, gatewayTone, refill, setText, startText, timeText } from "./dom.js";
+import {
+  alarmLabel, button, counted, element, find, gatewayTone, refill, setText, startText, timeText,
+} from "./dom.js";
 /** @typedef {import("./types.js").Plant} Plant */
 /** @typedef {import("./types.js").Moment} Moment */
 /** @typedef {import("./types.js").Filter} Filter */
