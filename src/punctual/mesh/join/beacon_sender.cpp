@@ -31,6 +31,7 @@ void BeaconSender::restart() {
 void BeaconSender::announce(Instant now, bool to_each) {
     announcement_ = {to_each, now + state_.random.between(0us, answer_spread(state_.timing)),
                      state_.random.below(state_.hardware.channels.size())};
+    state_.wakeup = now;
 }
 
 void BeaconSender::repeat(const Parcel& notice) {

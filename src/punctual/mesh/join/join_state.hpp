@@ -46,6 +46,10 @@ struct JoinState {
     [[nodiscard]] NetworkTime network(Instant instant) const { return time->mapping.to_network(instant); }
     [[nodiscard]] Instant local(NetworkTime network) const { return time->mapping.to_local(network); }
     [[nodiscard]] bool is_surveying(Instant now) const { return network(now) < synced->timetable.survey_end(); }
+    /// Whether it has the time, and the cold start is over.
+    [[nodiscard]] bool is_steady(Instant now) const {
+        return synced && (synced->hears_a_plan || network(now) >= synced->timetable.setup_end());
+    }
     /// How far from this node's time a neighbour's beacon may be, and be of the present.
     [[nodiscard]] Duration tolerance(Instant now) const;
     /// From then on a device takes it that it has no way to a gateway, unless a newer stamp comes.

@@ -11,6 +11,7 @@
 #include "punctual/mesh/join/noise_meter.hpp"
 #include "punctual/mesh/join/notice_repeater.hpp"
 #include "punctual/mesh/join/parcel_relay.hpp"
+#include "punctual/mesh/join/way_news.hpp"
 #include "punctual/mesh/join/wire_time.hpp"
 
 namespace punctual::mesh {
@@ -20,6 +21,8 @@ namespace {
 constexpr double loud_db = 6;
 /// A gateway has more neighbours than a device, so more of their answers collide.
 constexpr int late_gateway_sweeps = 2;
+/// News of a way up counts as a hop longer for each 2 s of its age.
+constexpr int stamps_for_a_hop = 4;
 /// A relay misses about every other call.
 constexpr int fresh_sweeps = 4;
 /// In cycles: a gateway that restarts has its plan from its peers by then, and needs no survey.
@@ -48,6 +51,7 @@ public:
           wire_time(state, listener),
           beacons(state),
           notices(state, parcels, beacons),
+          way_news(state, beacons, parcels),
           listener_(listener),
           watch_(state),
           caller_(state),
@@ -86,6 +90,7 @@ public:
     void run(Instant now) {
         if (!is_on_air()) return;
         notices.run(now);
+        way_news.run(now);
         if (now >= state.wakeup) run_timed_parts(now);
         watch_at_ = std::min(state.lost.run(now, state.runner, state.tables.front(), state.caution()), noise.run(now));
     }
@@ -173,6 +178,7 @@ public:
     WireTime wire_time;
     BeaconSender beacons;
     NoticeRepeater notices;
+    WayNews way_news;
     bool came_late = false;  ///< After its epoch's survey or, for a device, half of it.
     Instant late_survey_end = never;
 
@@ -214,8 +220,13 @@ private:
         const bool is_due = counted_round_ && beacon.sent_at >= counted_round_->from &&
                             beacon.sent_at < counted_round_->until && reception.channel == counted_round_->channel &&
                             !beacon.answers;
-        state.tables[radio].on_beacon(reception, beacon, is_due || (heard.is_answer && caller_.is_probing()),
-                                      heard.is_answer);
+        NeighbourTable& table = state.tables[radio];
+        const Neighbour* before = table.find(heard.sender());
+        const bool had_plan = before != nullptr && before->has_plan;
+        table.on_beacon(reception, with_aged_rank(now, beacon), is_due || (heard.is_answer && caller_.is_probing()),
+                        heard.is_answer);
+        if (const Neighbour* known = table.find(heard.sender()); known != nullptr && known->has_plan && !had_plan)
+            way_news.on_neighbour_planned(now, *known);
 
         // Neighbours that are cut off together would vouch for each other's ranks, and their parcels would go in
         // circles.
@@ -226,6 +237,18 @@ private:
         if (!beacon.answers) cell.on_beacon(reception);
         state.lost.on_beacon(now, reception, heard.is_answer);
         if (beacon.answers) beacons.on_answer(now, *beacon.answers);
+    }
+
+    /// A node that runs a plan seldom hears of changes to its rank, and may be cut off without knowing it. So a device
+    /// without a plan counts the age of that news against it.
+    [[nodiscard]] Beacon with_aged_rank(Instant now, Beacon beacon) const {
+        if (state.is_gateway || !came_late || state.has_hop_key(now) || beacon.statement.empty() ||
+            beacon.rank >= unserved_rank)
+            return beacon;
+        const Stamp age = std::max<Stamp>(stamp_at(beacon.sent_at, state.timing) - beacon.stamp, 0);
+        beacon.rank =
+            static_cast<Rank>(std::min<Stamp>(beacon.rank + age * perfect_hop / stamps_for_a_hop, unserved_rank - 1));
+        return beacon;
     }
 
     /// A crowd that has only restarted would all probe, once one newcomer had begun.
@@ -380,6 +403,7 @@ Instant Joining::losses_changed_at() const { return logic_->state.lost.changed_a
 
 void Joining::send(Instant now, const Parcel& parcel) {
     logic_->notices.on_sent(now, parcel);
+    if (logic_->came_late) logic_->way_news.on_sent(now, parcel);
     if (parcel.device != broadcast) return logic_->parcels.send(now, parcel);
     logic_->on_notice(now, parcel);
 }
