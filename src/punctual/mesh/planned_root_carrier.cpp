@@ -42,7 +42,7 @@ public:
     void go_on_air(Instant now, bool /*new_life*/) override {
         const std::vector<Address>& gateways = coordinator_.lists().gateways_ever;
         const RadioGroup group = radio_group(std::ranges::lower_bound(gateways, self_) - gateways.begin());
-        joining().go_on_air(now, group);
+        joining().go_on_air(now, group, coordinator_.past_epoch());
         coordinator_.go_on_air(group);
     }
     void set_serving(Instant now, bool serving) override {

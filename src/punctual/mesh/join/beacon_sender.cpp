@@ -48,7 +48,10 @@ void BeaconSender::on_call(Instant now, std::size_t radio, const Reception& rece
     const bool to_all = reception.frame.destination == broadcast;
     if (to_all) state_.sweeps_heard.add(now, 1);
     // The radio has acknowledged a probe, so without an answer the link would count as poor.
-    if ((state_.rank(now) == no_rank && !call.answer_on) || (answer_ && (to_all || !answer_->to_all))) return;
+    // A gateway that has restarted may need an orphan's time.
+    const Neighbour* caller = state_.tables.front().find(reception.frame.source);
+    const bool is_owed = call.answer_on || (caller != nullptr && caller->gateway);
+    if ((state_.rank(now) == no_rank && !is_owed) || (answer_ && (to_all || !answer_->to_all))) return;
     if (call.answer_on && std::ranges::count(state_.hardware.channels, *call.answer_on) == 0) return;
     if (std::exchange(last_called_, call.challenge) == call.challenge) return;
     const Duration spread = answer_spread(state_.timing);

@@ -48,17 +48,17 @@ public:
           noise(state),
           cell(state),
           parcels(state, listener),
-          wire_time(state, listener),
+          caller(state),
+          wire_time(state, caller, listener),
           beacons(state),
           notices(state, parcels, beacons),
           way_news(state, beacons, parcels),
           listener_(listener),
           watch_(state),
-          caller_(state),
-          prober_(state, caller_),
-          clock_calls_(state, caller_, beacons),
-          keeper_(state, caller_, beacons),
-          search_(now, state, caller_, beacons, keeper_),
+          prober_(state, caller),
+          clock_calls_(state, caller, beacons),
+          keeper_(state, caller, beacons),
+          search_(now, state, caller, beacons, keeper_),
           tuned_(radios.count()) {
         if (!is_gateway) state.wakeup = now;
     }
@@ -118,7 +118,7 @@ public:
         state.tables.front() = NeighbourTable(state.hardware, state.is_gateway);
         came_late = owes_probes_ = true;
         late_survey_end = never;
-        caller_.sweep(now, fresh_sweeps);
+        caller.sweep(now, fresh_sweeps);
         noise.scan(now);
     }
 
@@ -129,7 +129,7 @@ public:
         if (now >= timer_) state.lateness.on_wakeup(now - timer_);
         if (timer_ != never) state.lateness.forget(now - ran_at_);
         ran_at_ = now;
-        caller_.expire(now);
+        caller.expire(now);
         if (state.synced && state.follow_band(now)) noise.scan(now);
         Instant due = state.is_gateway ? wire_time.run(now) : search_.run(now);
         if (!state.is_gateway) due = std::min(due, keeper_.run(now));
@@ -142,14 +142,14 @@ public:
         due = std::min(due, run_late_survey(now));
         due = std::min(due, beacons.run(now));
         call_lost_neighbour(now);
-        due = std::min(due, caller_.run(now));
+        due = std::min(due, caller.run(now));
         due = std::min(due, tune(now));
         due = std::min(due, watch_.run(now));
         due = std::min(due, cell.run(now));
         // A parcel's frame would drown the answers to a call.
-        const Instant radio_needed_at = caller_.is_free() && state.synced ? beacons.next_scheduled() : now;
+        const Instant radio_needed_at = caller.is_free() && state.synced ? beacons.next_scheduled() : now;
         const Instant parcels_due = parcels.run(now, radio_needed_at);
-        if (parcels_due > now || caller_.is_free()) due = std::min(due, parcels_due);
+        if (parcels_due > now || caller.is_free()) due = std::min(due, parcels_due);
         // Rounding between the two clocks can leave a part one microsecond short of its time.
         state.wakeup = timer_ = std::max(due, now + 1us);
     }
@@ -165,7 +165,7 @@ public:
         late_survey_end = never;
         if (!state.is_gateway || !epoch) return;
         beacons.restart();
-        caller_.stop();
+        caller.stop();
         if (!came_late) beacons.announce(now);
         sweep_at_ = came_late ? now + late_gateway_wait * state.timing.cycle() : never;
     }
@@ -175,6 +175,7 @@ public:
     HearingCheck hearing;
     CellWatch cell;
     ParcelRelay parcels;
+    Caller caller;
     WireTime wire_time;
     BeaconSender beacons;
     NoticeRepeater notices;
@@ -189,7 +190,7 @@ private:
     }
 
     void on_beacon(Instant now, std::size_t radio, const Reception& reception, const Beacon& beacon) {
-        HeardBeacon heard{reception, beacon, caller_.take_answer(now, beacon)};
+        HeardBeacon heard{reception, beacon, caller.take_answer(now, beacon)};
         const bool is_own_epoch = state.synced && beacon.epoch == state.synced->epoch;
         heard.is_on_time = is_own_epoch && std::chrono::abs(beacon.sent_at - state.network(reception.started_at)) <=
                                                state.tolerance(reception.started_at);
@@ -197,6 +198,7 @@ private:
             heard.is_vouched =
                 state.runner.take_clock(reception, view(state.codec.before_statement(beacon)), view(beacon.statement));
         }
+        if (state.is_gateway && heard.is_answer) wire_time.on_answer(now, heard);
         const bool is_present = state.is_gateway ? heard.is_on_time
                                 : is_own_epoch   ? keeper_.on_beacon(now, heard)
                                                  : search_.on_beacon(now, heard);
@@ -223,7 +225,7 @@ private:
         NeighbourTable& table = state.tables[radio];
         const Neighbour* before = table.find(heard.sender());
         const bool had_plan = before != nullptr && before->has_plan;
-        table.on_beacon(reception, with_aged_rank(now, beacon), is_due || (heard.is_answer && caller_.is_probing()),
+        table.on_beacon(reception, with_aged_rank(now, beacon), is_due || (heard.is_answer && caller.is_probing()),
                         heard.is_answer);
         if (const Neighbour* known = table.find(heard.sender()); known != nullptr && known->has_plan && !had_plan)
             way_news.on_neighbour_planned(now, *known);
@@ -264,13 +266,13 @@ private:
             if (now < sweep_at_) return sweep_at_;
             sweep_at_ = never;
             owes_probes_ = !state.has_hop_key(now);
-            if (owes_probes_) caller_.sweep(now, late_gateway_sweeps);
+            if (owes_probes_) caller.sweep(now, late_gateway_sweeps);
         }
-        if (!caller_.is_sweeping() && std::exchange(owes_probes_, false)) {
+        if (!caller.is_sweeping() && std::exchange(owes_probes_, false)) {
             prober_.begin(now);
             return now;
         }
-        if (caller_.is_sweeping() || prober_.is_probing()) return never;
+        if (caller.is_sweeping() || prober_.is_probing()) return never;
         if (noise.is_scanning()) return now + state.timing.cycle();
         late_survey_end = now;
         // Only now can it hear the calls that an announcement brings.
@@ -279,12 +281,12 @@ private:
     }
 
     void call_lost_neighbour(Instant now) {
-        const std::optional<Address> lost = state.synced && caller_.is_free() ? state.lost.take_call() : std::nullopt;
+        const std::optional<Address> lost = state.synced && caller.is_free() ? state.lost.take_call() : std::nullopt;
         if (!lost) return;
         const Neighbour* known = state.tables.front().find(*lost);
         const std::size_t radios = known != nullptr && known->gateway ? known->gateway->count : 1;
         const RadioId radio{*lost, static_cast<std::uint8_t>(state.random.below(radios))};
-        caller_.call(now, *lost, state.synced->timetable.home(radio, radios, state.network(now)).channel);
+        caller.call(now, *lost, state.synced->timetable.home(radio, radios, state.network(now)).channel);
     }
 
     void begin_round(Instant now, const Timetable::Stay& round) {
@@ -299,7 +301,7 @@ private:
     }
 
     Instant tune(Instant now) {
-        std::optional<Channel> elsewhere = caller_.channel();
+        std::optional<Channel> elsewhere = caller.channel();
         if (!elsewhere && !state.is_gateway) elsewhere = search_.channel(now);
         std::optional<Timetable::Stay> stay;
         for (std::size_t radio = 0; radio < tuned_.size(); ++radio) {
@@ -317,7 +319,6 @@ private:
     CrowdCount crowd_;
     JoiningListener& listener_;
     BeaconWatch watch_;
-    Caller caller_;
     LinkProber prober_;
     ClockCalls clock_calls_;
     TimeKeeper keeper_;
@@ -418,14 +419,16 @@ void Joining::watch(std::vector<Address> devices) { logic_->cell.set_devices(std
 std::vector<Sighting> Joining::take_sightings() { return logic_->cell.take_sightings(); }
 void Joining::set_band(const ChannelList& band) { logic_->wire_time.set_band(band); }
 
-void Joining::go_on_air(Instant now, RadioGroup group) {
+void Joining::go_on_air(Instant now, RadioGroup group, const std::optional<PastEpoch>& past) {
     JoinState& state = logic_->state;
     state.gateway = {group, static_cast<std::uint8_t>(state.radios.count())};
     for (std::uint8_t radio = 0; radio < state.gateway->count; ++radio)
         state.radios[radio].join_group(radio_address(group, radio));
-    logic_->wire_time.go_on_air(now);
+    logic_->wire_time.go_on_air(now, past);
     state.wakeup = now;
 }
+
+bool Joining::has_asked_devices() const { return logic_->wire_time.has_asked_devices(); }
 
 void Joining::start_again(Instant now) { logic_->wire_time.start_again(now); }
 

@@ -22,6 +22,13 @@ struct SharedTime {
     std::optional<Tuning> tuning;
 };
 
+/// What a gateway's disk says of the last epoch that had a plan.
+struct PastEpoch {
+    Epoch epoch{};
+    Key hop_key{};
+    double rate = 1;  ///< As in this gateway's `ClockMapping`.
+};
+
 /// How many parcels a node has dropped, by reason.
 struct ParcelDrops {
     std::uint64_t copies = 0;
@@ -111,8 +118,11 @@ public:
     std::vector<Sighting> take_sightings();
     /// The mesh changes to these channels at a time that its beacons announce.
     void set_band(const ChannelList& band);
-    /// It joins each radio to its address in this group.
-    void go_on_air(Instant now, RadioGroup group);
+    /// It joins each radio to its address in this group. If no peer has the time, it first asks the devices for that of
+    /// the `past` epoch.
+    void go_on_air(Instant now, RadioGroup group, const std::optional<PastEpoch>& past = {});
+    /// Whether it has asked them, and so no gateway has kept running.
+    [[nodiscard]] bool has_asked_devices() const;
     /// One that does not serve still keeps time and sends parcels down, but draws no parcels up.
     void set_serving(Instant now, bool serving);
     /// Makes all linked gateways end the epoch. The next one begins with a survey.

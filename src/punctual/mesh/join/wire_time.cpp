@@ -1,6 +1,7 @@
 #include "punctual/mesh/join/wire_time.hpp"
 
 #include "punctual/core/overloaded.hpp"
+#include "punctual/mesh/link/hop_guard.hpp"
 #include "punctual/wire/tagged.hpp"
 
 namespace punctual::mesh {
@@ -9,6 +10,8 @@ namespace {
 /// A gateway waits this long for listed peers before it draws an epoch without them. One that restarts must have linked
 /// by then, and a cold start with a gateway missing takes this much longer.
 constexpr Duration wait_for_peers = 1s;
+/// In cycles: three sweeps of a full band. A start after a blackout of the whole site takes this much longer.
+constexpr int time_to_ask_devices = 20;
 /// The least of this many delays is within a twenty-fourth of their spread from the wire's own.
 constexpr int batch_pings = 24;
 /// A first batch goes on for up to so many while its round trip is long, as between programs that are just starting.
@@ -70,6 +73,24 @@ void WireTime::retune(Instant now) {
     if (time < std::max(longest.setup_end(), timetable.setup_end())) return;
     const NetworkTime from((time.time_since_epoch() / period + tuning_lead(timetable.size())) * period);
     state_.retune(now, Tuning{wanted_->changes, channel_set(timetable.band(time)), wanted_->after, from});
+}
+
+void WireTime::go_on_air(Instant now, const std::optional<PastEpoch>& past) {
+    on_air_since_ = now;
+    if (past && !state_.synced) past_ = past;
+}
+
+void WireTime::on_answer(Instant now, const HeardBeacon& heard) {
+    const Beacon& beacon = heard.beacon;
+    if (!past_ || beacon.epoch != past_->epoch) return;
+    // A revoked device has only the join key.
+    HopGuard guard(state_.self, {}, state_.hardware.clock_ppm);
+    guard.use_keys(past_->hop_key, std::nullopt);
+    if (!guard.take_clock(heard.sender(), view(state_.codec.before_statement(beacon)), view(beacon.statement), now))
+        return;
+    since_ = beacon.sent_at;
+    start_time(now, beacon.epoch, beacon.size, beacon.tuning,
+               ClockServo(state_.hardware.clock_ppm, {heard.reception.started_at, beacon.sent_at}, past_->rate));
 }
 
 void WireTime::on_link(Address gateway, bool up) { up ? void(peers_[gateway] = {}) : void(peers_.erase(gateway)); }
@@ -165,6 +186,7 @@ std::optional<Address> WireTime::choose_source(Instant now) const {
 void WireTime::start_time(Instant now, Epoch epoch, PlantSize size, const std::optional<Tuning>& tuning,
                           const ClockServo& servo) {
     servo_ = servo;
+    past_.reset();
     state_.start_time(now, epoch, Timetable(state_.hardware, size, tuning), servo.estimate());
 }
 
@@ -175,11 +197,18 @@ Instant WireTime::run_draw(Instant now) {
     };
     const bool is_first =
         std::ranges::none_of(peers_, [&](const auto& peer) { return peer.first < state_.self && peer.second.status; });
+    const std::ptrdiff_t present = std::ranges::count_if(listed_, is_on_air);
+    const Instant gathered_at = on_air_since_ + (present == std::ssize(listed_) ? 0s : wait_for_peers);
+    if (now < gathered_at) return gathered_at;
+    // The devices of a minority may have gone on to a later plan with the other gateways.
+    if (past_ && !has_asked_devices() && 2 * present > std::ssize(listed_))
+        asks_until_ = now + time_to_ask_devices * state_.timing.cycle();
+    if (has_asked_devices() && now < asks_until_) {
+        if (!caller_.is_sweeping()) caller_.sweep(now);
+        return asks_until_;
+    }
     // The first may be frozen.
-    const Duration wait = !is_first                                 ? 3 * wait_for_peers
-                          : std::ranges::all_of(listed_, is_on_air) ? 0s
-                                                                    : wait_for_peers;
-    if (now < on_air_since_ + wait) return on_air_since_ + wait;
+    if (const Instant turn = on_air_since_ + 3 * wait_for_peers; !is_first && now < turn) return turn;
     since_ = {};
     start_time(now, static_cast<Epoch>(state_.random.bits()), size_, wanted_,
                ClockServo(state_.hardware.clock_ppm, {now, since_}));

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "punctual/mesh/join/join_state.hpp"
+#include "punctual/mesh/join/time_keeper.hpp"
 #include "punctual/wire/codec.hpp"
 
 namespace punctual::mesh {
@@ -13,13 +13,20 @@ namespace punctual::mesh {
 /// when that one dies, and one that restarts never becomes the source of those that kept running. If none has the time,
 /// the one with the lowest address draws a new epoch. When two epochs meet, the one with more gateways stays, or else
 /// the older.
+///
+/// Before that draw, a majority that has restarted together calls the devices. They keep the last epoch's time for over
+/// a minute.
 class WireTime {
 public:
-    WireTime(JoinState& state, JoiningListener& listener) : state_(state), listener_(listener) {}
+    WireTime(JoinState& state, Caller& caller, JoiningListener& listener)
+        : state_(state), caller_(caller), listener_(listener) {}
 
     void set_plant(const std::vector<Address>& gateways, std::size_t devices);
     void set_band(const ChannelList& band);
-    void go_on_air(Instant now) { on_air_since_ = now; }
+    void go_on_air(Instant now, const std::optional<PastEpoch>& past);
+    /// A device has answered a call.
+    void on_answer(Instant now, const HeardBeacon& heard);
+    [[nodiscard]] bool has_asked_devices() const { return asks_until_ != never; }
     void on_link(Address gateway, bool up);
     void on_message(Instant now, Address gateway, ByteView bytes);
     Instant run(Instant now);
@@ -102,11 +109,14 @@ private:
     void end_batch(Instant now, const Batch& batch);
 
     JoinState& state_;
+    Caller& caller_;
     JoiningListener& listener_;
     std::vector<Address> listed_;
     PlantSize size_{};
     std::optional<Tuning> wanted_;  ///< As a new epoch would begin with it.
     Instant on_air_since_ = never;
+    std::optional<PastEpoch> past_;  ///< Until it has any time.
+    Instant asks_until_ = never;     ///< Set when it begins to call the devices.
     std::map<Address, Peer> peers_;
     NetworkTime since_;
     std::optional<Epoch> ended_;

@@ -59,6 +59,11 @@ void Coordinator::set_directory(const Directory& directory) {
     if (acting_) acting_->dispatcher.on_lists();
 }
 
+void Coordinator::on_stored_page(ByteView bytes) {
+    stored_survey_.on_page(bytes);
+    stored_plan_.on_page(bytes);
+}
+
 wire::LinkPage Coordinator::links(Instant now, const wire::LinksWanted& wanted) const {
     return acting_ && now >= acting_->since + time_to_learn ? link_page(now, wanted, view_, log_) : wire::LinkPage{};
 }
@@ -138,6 +143,15 @@ void Coordinator::follow_epoch(Instant now) {
                            PlanKeeper(view_.self, radios_, view_.hardware, time->epoch),
                            Surveyor(view_.hardware, Random(random_seed_)),
                            SurveyCheck(view_.self, view_.hardware, view_.survey), now});
+    recall_plans(now);
+}
+
+void Coordinator::recall_plans(Instant now) {
+    StoredPlan::Recalled recalled = stored_plan_.take_recalled(now);
+    if (recalled.plans.empty() || !joining_.has_asked_devices()) return;
+    stored_survey_.recall(false);
+    learn(now, Knowledge{.holdings = std::move(recalled.holdings)});
+    for (PlanUpdate& update : recalled.plans) learn(now, Knowledge{.plans = std::move(update)});
 }
 
 void Coordinator::send_bytes(Address gateway, ByteView bytes) {
@@ -182,11 +196,19 @@ void Coordinator::learn(Instant now, const Knowledge& knowledge) {
         acting_->dispatcher.on_correction(now, report);
     }
     for (const NodeLog& other : knowledge.logs) log_.merge(other);
-    for (const Holding& holding : knowledge.holdings) view_.holdings[holding.device].merge(holding);
+    for (const Holding& holding : knowledge.holdings) merge(holding);
     if (knowledge.plans.layout.version == 0) return;
     merge(now, knowledge.plans);
+    stored_plan_.on_update(knowledge.plans);
     acting_->courier.reconsider(now);
     follow_layout(now);
+}
+
+void Coordinator::merge(const Holding& told) {
+    Holding& holding = view_.holdings[told.device];
+    const Challenge before = holding.challenge;
+    holding.merge(told);
+    stored_plan_.on_holding(told.device, holding.challenge != before);
 }
 
 void Coordinator::merge(Instant now, const PlanUpdate& update) {
@@ -250,14 +272,13 @@ void Coordinator::follow_layout(Instant now) {
 
 void Coordinator::learn_holding(Instant now, const Report& report, const DeviceReport& contents) {
     using enum DeviceReport::Purpose;
-    Holding& holding = view_.holdings[report.device];
-    holding.merge(contents.held ? Holding{report.device, {}, {{*contents.held, report.sent_at}}}
-                                : Holding{report.device, report.sent_at});
+    merge(contents.held ? Holding{report.device, {}, {{*contents.held, report.sent_at}}}
+                        : Holding{report.device, report.sent_at});
     const Part* part = view_.deployment.find(report.device);
     if (contents.purpose == confirm || part == nullptr) return;
     if (contents.purpose != ask && contents.held == part->version) return;
     // It may hold the part and have missed the notice. Each piece tells the start too.
-    std::erase_if(holding.confirmed, [&](const Holding::Word& word) {
+    std::erase_if(view_.holdings.at(report.device).confirmed, [&](const Holding::Word& word) {
         return word.version == part->version && word.told_at <= report.sent_at;
     });
     if (!view_.holds(*part)) acting_->courier.on_asked(now, report.device);
@@ -281,10 +302,8 @@ void Coordinator::learn(Instant now, const Report& report, bool is_from_a_peer) 
                                    is_remembered ? DeviceReport::Purpose::survey : contents->purpose);
     view_.silences.on_report(now, report.device, *contents);
     acting_->dispatcher.on_report(now, report.device, *contents);
-    if (contents->has_challenge()) {
-        view_.holdings[report.device].merge(
-            {.device = report.device, .challenge = contents->challenge, .challenged_at = report.sent_at});
-    }
+    if (contents->has_challenge())
+        merge({.device = report.device, .challenge = contents->challenge, .challenged_at = report.sent_at});
     const bool is_ask = contents->purpose == DeviceReport::Purpose::ask;
     const bool is_plea = contents->purpose == DeviceReport::Purpose::plea;
     const bool is_survey = contents->purpose == DeviceReport::Purpose::survey;
@@ -545,7 +564,7 @@ void Coordinator::run(Instant now) {
     const Instant reports_end = acting_->surveyed ? joining_.surveyed_at() + joining_.report_spread() : never;
     if (!knows_all) return;
     stored_survey_.recall(view_.deployment.layout().version != 0);
-    if (!view_.deployment.layout().regions.empty()) stored_survey_.save_some();
+    if (!view_.deployment.layout().regions.empty() && !stored_plan_.save_some(now)) stored_survey_.save_some();
     if (is_choked(now, view_)) {
         joining_.start_again(now);
         return follow_epoch(now);

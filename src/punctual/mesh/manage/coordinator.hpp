@@ -11,6 +11,7 @@
 #include "punctual/mesh/manage/flap_damping.hpp"
 #include "punctual/mesh/manage/link_page.hpp"
 #include "punctual/mesh/manage/peer_ways.hpp"
+#include "punctual/mesh/manage/stored_plan.hpp"
 #include "punctual/mesh/manage/stored_survey.hpp"
 #include "punctual/mesh/manage/survey_check.hpp"
 #include "punctual/mesh/manage/surveyor.hpp"
@@ -111,7 +112,9 @@ public:
     [[nodiscard]] const HopKey& hop_key() const { return view_.deployment.layout().hop_key; }
     [[nodiscard]] const Lists& lists() const { return view_.lists; }
     [[nodiscard]] wire::LinkPage links(Instant now, const wire::LinksWanted& wanted) const;
-    void on_stored_page(ByteView bytes) { stored_survey_.on_page(bytes); }
+    void on_stored_page(ByteView bytes);
+    /// As `StoredPlan::assemble`.
+    std::optional<PastEpoch> past_epoch() { return stored_plan_.assemble(); }
     [[nodiscard]] Coverage coverage(Instant now) const;
     void go_on_air(RadioGroup group) { group_ = group; }
     void set_serving(bool serving) { serving_ = serving; }
@@ -162,6 +165,7 @@ private:
     };
 
     void follow_epoch(Instant now);
+    void recall_plans(Instant now);
     [[nodiscard]] bool is_with_us(Instant now, const Peer& peer) const;
     [[nodiscard]] bool is_planned_for() const;
     void follow_tuning(Instant now);
@@ -183,6 +187,7 @@ private:
     [[nodiscard]] std::vector<between_gateways::Knowledge> all_knowledge() const;
     void learn(Instant now, const between_gateways::Knowledge& knowledge);
     void learn_holding(Instant now, const between_gateways::Report& report, const DeviceReport& contents);
+    void merge(const Holding& told);
     /// Merges it, but keeps the cells that are running here and that its issuer has given up for lost.
     void merge(Instant now, const PlanUpdate& update);
     void follow_layout(Instant now);
@@ -193,6 +198,7 @@ private:
 
     PlantView view_;
     StoredSurvey stored_survey_{view_};
+    StoredPlan stored_plan_{view_};
     ReportLog log_{view_};
     Hardware setup_;  ///< Reports that name no channels have its.
     std::size_t radios_;
