@@ -358,7 +358,11 @@ bool Sender::read_acknowledgement(Instant now, LinkState& link, const AckBody& b
     link.false_acks = 0;
     if (news->gap && news->gap->sender == self_) missed_ = sent_.take(now, neighbour, *news->gap);
     if (news->damaging) link.distrusted_until = now + distrust_time;
-    if (const auto* down = std::get_if<WayDownNews>(&news->topic)) downward_.on_news(now, link, *down);
+    if (const auto* down = std::get_if<WayDownNews>(&news->topic)) {
+        downward_.on_news(now, link, *down);
+        // The neighbour is being given commands, and may go on telling of those alone. So it has a gateway again.
+        link.news.closed = false;
+    }
     if (const auto* up = std::get_if<WayUpNews>(&news->topic); up != nullptr && !link.goes_down()) {
         link.news = *up;
         link.news_at = now;

@@ -22,6 +22,8 @@ constexpr Duration longest_peer_silence = 4 * status_gap;
 constexpr Duration time_to_link = 100ms;
 /// A gateway that has just started gives its peers this long to link, and to tell it of a plan that is running.
 constexpr Duration time_to_learn = 1s;
+/// After an outage of the gateways, a small plant's devices find within this time that their ways up work again.
+constexpr Duration time_to_find_ways = 4s;
 /// Only so many gateways together can plan.
 constexpr int least_to_plan = 2;
 /// In a very deep plant, the far devices miss every survey.
@@ -287,6 +289,8 @@ void Coordinator::learn_holding(Instant now, const Report& report, const DeviceR
 void Coordinator::learn(Instant now, const Report& report, bool is_from_a_peer) {
     std::optional<DeviceReport> contents = decode_report(report.contents, setup_);
     if (!contents || !std::ranges::binary_search(view_.lists.nodes, report.device)) return;
+    // An answer to a plea would cost the device its plan, which may work again now that this gateway is back.
+    if (contents->purpose == DeviceReport::Purpose::plea && now < acting_->since + time_to_find_ways) return;
     if (is_from_a_peer) deafness_.on_report_through_a_peer(now, report.device, *contents);
     if (contents->purpose == DeviceReport::Purpose::news) {
         // News of a loss that has waited out an outage may be overtaken by that of its end.
