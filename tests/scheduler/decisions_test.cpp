@@ -63,6 +63,18 @@ TEST(MakePlan, ASmallRegionGivesEveryParentLinkWindowsForRetries) {
     for (const int device : {1, 2, 3}) EXPECT_GE(way_up(plan, device).windows.size(), ample_windows);
 }
 
+TEST(MakePlan, ReadingsThatCannotWaitOutLossGetTwoAppointmentsUnlessCommandsNeedTheTime) {
+    const auto appointments = [](Duration deadline, bool with_a_valve) {
+        PlanningTask task = grid_task(4, 1, {0});
+        add_flow(task, 3, Direction::up, 20ms, deadline);
+        if (with_a_valve) add_flow(task, 3, Direction::down, 100ms, 60ms);
+        return way_up(sound_plan(task), 2).appointments.size();
+    };
+    EXPECT_EQ(appointments(120ms, false), 2);
+    EXPECT_EQ(appointments(500ms, false), 1);
+    EXPECT_EQ(appointments(120ms, true), 1);
+}
+
 TEST(MakePlan, AShortDeadlineGetsMoreChancesInACycle) {
     const auto chances = [](Duration period, Duration deadline) {
         PlanningTask task = grid_task(11, 11, {0});

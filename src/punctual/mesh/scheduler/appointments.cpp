@@ -140,6 +140,12 @@ private:
         radio.calendar.keep_stretch(start, length, sizes_.window());
     }
 
+    /// How many appointments a child should have for its deadlines' sake.
+    [[nodiscard]] int turns_of(RadioIndex child) const {
+        const int turns = turns_for(draft_.radios[child].needs.deadline, sizes_);
+        return plans_for_loss(draft_, child) ? 2 * turns : turns;
+    }
+
     [[nodiscard]] double usable_bits(const Share& share) const {
         const DraftRadio& child = draft_.radios[share.child];
         const double room = sizes_.bits_in(share.length);
@@ -162,7 +168,7 @@ private:
     [[nodiscard]] double shortfall(const Share& share) const {
         const DraftRadio& child = draft_.radios[share.child];
         const double lacking_room = is_futile(share) ? 1 : std::max(1 - served(share), 0.0);
-        const double lacking_turns = std::max(1.0 - 1.0 * share.count / turns_for(child.needs.deadline, sizes_), 0.0);
+        const double lacking_turns = std::max(1.0 - 1.0 * share.count / turns_of(share.child), 0.0);
         return child.appointed_bits * (lacking_room * lacking_room + lacking_turns * lacking_turns / 4);
     }
 
@@ -342,7 +348,7 @@ private:
         const Calendar& calendar = draft_.radios[slot.to].calendar;
         const DraftRadio& child = draft_.radios[slot.from];
         const int end = slot.start + slot.length;
-        const double haste = turns_for(child.needs.deadline, sizes_);
+        const double haste = turns_of(slot.from);
         double cost = haste * fitted_.waiting_cost * draft_.ticks_to_gateway(slot.to, end) / cycle_ticks;
         if (calendar.at(slot.start - 1) == Booking::free && calendar.at(end) == Booking::free)
             cost += draft_.is_full_gateway(slot.to) ? fitted_.crowding_out_cost : fitted_.fragment_cost;

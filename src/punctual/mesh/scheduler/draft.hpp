@@ -56,6 +56,7 @@ struct DraftRadio {
     Needs needs;                ///< Likewise.
     double appointed_bits = 0;  ///< What its appointments should hold in a cycle. With 0 it is to use windows.
     double window_share = 0;    ///< Of its time, for children that use windows.
+    double air_in_use = 0;      ///< The share of each channel's time that frames take which could drown its own.
     double commands = 0;        ///< That pass it or end at it, in a cycle.
 
     Calendar calendar;

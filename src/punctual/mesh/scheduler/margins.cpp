@@ -7,12 +7,16 @@ namespace {
 
 /// About one for each full frame that a cycle holds.
 constexpr int retry_windows = 6;
-/// Devices for each gateway. With more, windows collide and parts take long to deliver: five at each relay cost `works`
-/// 0.06 under a tenth of loss (journal/mesh-retries.md).
+/// Devices for each gateway. With more, retry windows on every link would collide, and parts take long to deliver.
 constexpr std::size_t most_devices = 100;
 /// On so few channels the air is short sooner, however many gateways share it.
 constexpr std::size_t narrow_band = 4;
 constexpr std::size_t most_devices_on_a_channel = 12;
+/// Where a tenth of all frames is lost, one reading in a hundred fails four times on a path of five hops. With its
+/// planned way, it then needs six turns.
+constexpr double turns_under_loss = 6;
+/// Second appointments and retries may take so many times the air that a link has been planned for.
+constexpr double air_of_retries = 3;
 
 }  // namespace
 
@@ -22,11 +26,21 @@ bool has_time_to_spare(const Draft& draft) {
            (channels > narrow_band || draft.model.size() <= most_devices_on_a_channel * channels);
 }
 
+bool plans_for_loss(const Draft& draft, RadioIndex device) {
+    const DraftRadio& child = draft.radios[device];
+    const auto is_idle = [&](const DraftRadio& radio) {
+        return radio.commands == 0 && radio.air_in_use * air_of_retries <= draft.fitted.tree.most_air;
+    };
+    return draft.sizes.in_cycles(child.needs.deadline) < turns_under_loss && !draft.is_full_gateway(child.way_up->to) &&
+           is_idle(child) && is_idle(draft.radios[child.way_up->to]);
+}
+
 void add_retry_windows(Draft& draft, std::span<const RadioIndex> devices) {
-    if (!has_time_to_spare(draft)) return;
     for (const RadioIndex device : devices) {
         const DraftRadio& radio = draft.radios[device];
-        if (draft.is_full_gateway(radio.way_up->to)) continue;
+        const bool gets_them = has_time_to_spare(draft) ? !draft.is_full_gateway(radio.way_up->to)
+                                                        : radio.is_appointed() && plans_for_loss(draft, device);
+        if (!gets_them) continue;
         radio.way_up->wanted_windows = std::max(radio.way_up->wanted_windows, retry_windows);
         place_windows(draft, *radio.way_up);
     }

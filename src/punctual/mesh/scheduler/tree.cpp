@@ -395,7 +395,9 @@ void TreeSearch::cut_quotas() {
 void TreeSearch::commit() {
     std::vector<std::vector<RadioIndex>> children(vertices_.size());
     std::vector<RadioIndex> order;
+    const std::vector<double> air = air_in_use();
     for (const RadioIndex radio : draft_.model.all()) {
+        draft_.radios[radio].air_in_use = air[radio];
         if (vertices_[radio].gateway) order.push_back(radio);
         if (vertices_[radio].up != nullptr) children[vertices_[radio].up->to].push_back(radio);
     }
