@@ -128,7 +128,7 @@ TEST(Revocations, AGatewayFromABackupObeysNobodyUntilAPeerHasSpoken) {
     EXPECT_TRUE(cluster[0].commands.empty());
 }
 
-const Peer commander{.name = "operator", .may_read = true, .may_command = true, .needs_no_quorum = true};
+const Peer commander{.name = "operator", .may_read = true, .permit = Permit::full(), .needs_no_quorum = true};
 
 TEST(Places, ReadersAndCommandersHaveTheirOwnAndAStoppedClientGivesWay) {
     Cluster cluster(3);
@@ -318,13 +318,19 @@ TEST(Directory, EachGatewayFetchesAChangeOnce) {
     changed.version = 2;
     for (std::uint16_t added = 0; added < 2000; ++added)
         changed.devices.push_back({"a long name of a sensor " + std::to_string(added), Address(2000 + added)});
+    cluster.propose(0, changed);
+    cluster.run_for(10s);
+    // The audit trail gets the rows that differ, which are few of a large plant's.
+    changed.version = 3;
+    changed.flows[0].spec.q = 0.9;
+    std::uint64_t sent = 0;
+    for (std::size_t gateway = 0; gateway < 12; ++gateway) sent -= cluster[gateway].counters().wire_bytes_sent;
     // Half of them have it at once, as from `apply`.
     for (std::size_t gateway = 0; gateway < 6; ++gateway) cluster.propose(gateway, changed);
     cluster.client_stopped = true;
     cluster.run_for(100ms);
-    std::uint64_t sent = 0;
     for (std::size_t gateway = 0; gateway < 12; ++gateway) {
-        EXPECT_EQ(cluster[gateway].mesh_directory.version, 2);
+        EXPECT_EQ(cluster[gateway].mesh_directory.version, 3);
         sent += cluster[gateway].counters().wire_bytes_sent;
     }
     // Twelve copies go to the client.

@@ -141,7 +141,7 @@ void Cluster::start(std::size_t gateway) {
     clocks_[gateway] = PeerClock();
     std::vector<wire::StoreMark> marks;
     for (const auto& [index, mark] : known_lives) marks.push_back(mark.value());
-    send(gateway, wire::Hello{1, client_.name, !client_.may_command, marks, seen_earlier});
+    send(gateway, wire::Hello{1, client_.name, !client_.permit.may_command, marks, seen_earlier});
     send(gateway, clocks_[gateway].beat(now_));
 }
 

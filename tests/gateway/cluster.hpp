@@ -100,7 +100,7 @@ public:
     /// Starts them all, and runs until they have found each other.
     explicit Cluster(std::size_t gateways, GatewayConfig config = {},
                      Peer client = {
-                         .name = "controller", .may_read = true, .may_command = true, .needs_no_quorum = true});
+                         .name = "controller", .may_read = true, .permit = Permit::full(), .needs_no_quorum = true});
 
     void run_for(Duration span);
     /// Runs while each running gateway hears a reading of `flow` every `period`.

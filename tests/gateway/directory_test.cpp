@@ -31,7 +31,7 @@ protected:
     }
     const Directory& in_force() { return cluster[2].mesh_directory; }
 
-    Cluster cluster{3, {}, {.name = "controller", .may_read = true, .may_command = true}};
+    Cluster cluster{3, {}, {.name = "controller", .may_read = true, .permit = Permit::full()}};
     const Directory first = cluster.directory;
 };
 

@@ -9,7 +9,7 @@ namespace {
 TEST(Grants, AControllersReachTheMeshAndAReadersDoNot) {
     const Grant refusal{sensor, FlowState::refused, true};
     for (const bool may_command : {true, false}) {
-        Cluster cluster(3, {}, {std::nullopt, "client", true, may_command});
+        Cluster cluster(3, {}, {std::nullopt, "client", true, {may_command}});
         cluster.send(0, wire::Grants{{refusal}});
         cluster.run_for(1ms);
         EXPECT_EQ(cluster[0].grants[sensor] == refusal, may_command);

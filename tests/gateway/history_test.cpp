@@ -138,7 +138,8 @@ TEST(History, OrderSurvivesEveryClockSteppingBack) {
 
 TEST(History, AControllersNotesOutliveTheGatewayThatTookThem) {
     Cluster cluster(3);
-    const wire::HistoryRow row{valve, wire::RowKind::command, 7, cluster.utc(), 2ms, {1, 2, 3, 4}, 1, "night shift"};
+    const wire::HistoryRow row{valve, wire::RowKind::command, 7, cluster.utc(),
+                               2ms,   {1, 2, 3, 4},           1, "controller for night shift"};
     cluster.received.clear();
     cluster.send(0, wire::Notes{42, {row}});
     cluster.run_for(5ms);

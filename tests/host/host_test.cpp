@@ -246,7 +246,7 @@ TEST_F(Wires, TakeRightsFromTheCertificate) {
     ASSERT_TRUE(told(gateway, 1) && told(client, 1));
     EXPECT_EQ(client.peer.gateway, Address{7});
     EXPECT_TRUE(gateway.peer.may_read);
-    EXPECT_FALSE(gateway.peer.may_command || gateway.peer.gateway);
+    EXPECT_FALSE(gateway.peer.permit.may_command || gateway.peer.gateway);
 }
 
 TEST_F(Wires, GoOnAfterTheirHostHasThrownAtALinksComingOrGoing) {

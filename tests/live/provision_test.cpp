@@ -1,4 +1,5 @@
 #include "punctual/live/provisioning/provision.hpp"
+#include "punctual/client/rights.hpp"
 
 #include <gmock/gmock.h>
 
@@ -54,13 +55,12 @@ TEST_F(Provisioning, GivesADeviceNoKeyOfAnotherOrOfThePlant) {
 TEST_F(Provisioning, ALaterClientsCertificateEndsWithTheOthers) {
     const net::Credential aged = net::issue({net::read_file(state.authority())}, {"air", net::Rights::air}, 24h);
     net::write_private_file(state.air() / client::credential_file, aged.pem);
-    const client::Access later = client::read_access(add_client(state, "dcs", net::Rights::commander));
+    const client::Access later = client::read_access(add_client(state, "dcs", Permit::full()));
     EXPECT_LT(net::facts_of(later.credential).expires, net::facts_of(aged).expires + 1min);
 }
 
 TEST_F(Provisioning, AdvisesAReaderOfAnOptionThatExists) {
-    EXPECT_THAT([] { client::require_change_right({"historian"}); },
-                ThrowsMessage<BadInput>(HasSubstr("NAME --command`")));
+    EXPECT_THAT(lack_of(client::Right::configure, {"historian"}), HasSubstr("NAME --configure`"));
 }
 
 TEST_F(Provisioning, KeepsKeysAndNumbersWhenRowsGo) {
@@ -96,18 +96,18 @@ TEST_F(Provisioning, NamesEveryMistakeInTheAddresses) {
 TEST_F(Provisioning, MakesAClientWhoseFirstMakingFailed) {
     const Path obstacle = state.client("historian") / client::addresses_file;
     fs::create_directories(obstacle / "in the way");
-    EXPECT_ANY_THROW(add_client(state, "historian", net::Rights::reader));
+    EXPECT_ANY_THROW(add_client(state, "historian", Permit{}));
     fs::remove_all(obstacle);
-    EXPECT_NO_THROW(client::read_access(add_client(state, "historian", net::Rights::reader)));
+    EXPECT_NO_THROW(client::read_access(add_client(state, "historian", Permit{})));
 }
 
 TEST_F(Provisioning, NeverReusesAClientsName) {
-    add_client(state, "historian", net::Rights::reader);
-    EXPECT_THROW(add_client(state, "historian", net::Rights::commander), BadInput);
-    EXPECT_THROW(add_client(state, "../escape", net::Rights::reader), BadInput);
+    add_client(state, "historian", Permit{});
+    EXPECT_THROW(add_client(state, "historian", Permit::full()), BadInput);
+    EXPECT_THROW(add_client(state, "../escape", Permit{}), BadInput);
     revoke_client(state, "historian");
     fs::remove_all(state.clients() / "historian");
-    EXPECT_THROW(add_client(state, "historian", net::Rights::reader), BadInput);
+    EXPECT_THROW(add_client(state, "historian", Permit{}), BadInput);
     EXPECT_TRUE(read_revoked(state.gateway("GW-2") / revoked_file).contains("historian"));
 }
 
@@ -135,8 +135,8 @@ TEST_F(Provisioning, ReadsRevokedNamesHoweverTheyWereSaved) {
 TEST_F(Provisioning, KeepsTheNamesThatOnlyAGatewaysListHas) {
     const Path file = state.gateway("GW-2") / revoked_file;
     net::write_private_file(file, "ann");
-    add_client(state, "bob", net::Rights::reader);
-    EXPECT_THROW(add_client(state, "Bob", net::Rights::reader), BadInput);
+    add_client(state, "bob", Permit{});
+    EXPECT_THROW(add_client(state, "Bob", Permit{}), BadInput);
     revoke_client(state, "bob");
     again();
     EXPECT_THAT(read_revoked(file), testing::ElementsAre("ann", "bob"));

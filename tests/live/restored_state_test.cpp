@@ -346,7 +346,7 @@ TEST_F(RestoredState, SkipsNoBootCountAfterAKillAlone) {
 }
 
 TEST_F(RestoredState, RevokesAClientThatItHasNoFolderOf) {
-    add_client(state, "DCS-A", net::Rights::commander);
+    add_client(state, "DCS-A", Permit::full());
     EXPECT_TRUE(revoke_client(state, "dcs-a"));
     EXPECT_FALSE(revoke_client(state, "dcs-b"));
     EXPECT_THAT(revoked_clients(state), testing::ElementsAre("dcs-a", "dcs-b"));
@@ -354,7 +354,7 @@ TEST_F(RestoredState, RevokesAClientThatItHasNoFolderOf) {
 
 TEST_F(RestoredState, IssuesACredentialThatAFullDiskCutShort) {
     fs::create_directory(state.client("hmi"));
-    EXPECT_TRUE(fs::exists(add_client(state, "hmi", net::Rights::reader) / client::credential_file));
+    EXPECT_TRUE(fs::exists(add_client(state, "hmi", Permit{}) / client::credential_file));
 }
 
 TEST_F(RestoredState, WritesNothingIfItsRevokedNamesCannotBeRead) {

@@ -25,7 +25,7 @@ class Apply(ServingTest):
 
     def test_another_commander_can_change_a_plant_whose_operator_is_revoked(self) -> None:
         self.run_plant()
-        reader, commander = (self.punctual("credential", *words).strip() for words in (["hmi"], ["ann", "--command"]))
+        reader, commander = (self.punctual("credential", *words).strip() for words in (["hmi"], ["ann", "--configure"]))
         self.punctual("credential", "operator", "--revoke")
         eventually(lambda: not self.readings())
         self.assertIn("may not change", self.punctual("apply", self.plant, "--access", reader, status=2))
@@ -34,7 +34,7 @@ class Apply(ServingTest):
 
     def test_a_clients_folder_leads_to_the_state_folder_that_it_is_in(self) -> None:
         self.run_plant()
-        commander = self.punctual("credential", "ann", "--command").strip()
+        commander = self.punctual("credential", "ann", "--configure").strip()
         copy = shutil.copytree(commander, self.scratch / "elsewhere/ann")
         del os.environ["PUNCTUAL_STATE"]
         self.assertIn("client's folder lacks the keys", self.punctual("apply", self.plant, "--access", copy, status=2))

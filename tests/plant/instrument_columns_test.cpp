@@ -1,7 +1,7 @@
 #include "plant_folder.hpp"
-#include "punctual/plant/difference.hpp"
 #include "punctual/plant/numbering.hpp"
 #include "punctual/values/payload_format.hpp"
+#include "punctual/wire/difference.hpp"
 
 namespace punctual {
 namespace {

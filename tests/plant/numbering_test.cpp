@@ -2,8 +2,8 @@
 
 #include "plant/plant_folder.hpp"
 #include "punctual/core/lineage.hpp"
-#include "punctual/plant/difference.hpp"
 #include "punctual/plant/limits.hpp"
+#include "punctual/wire/difference.hpp"
 
 namespace punctual {
 namespace {

@@ -30,6 +30,7 @@ std::unique_ptr<RegisterLayout> layout_in(const std::filesystem::path& file, con
 ModbusBridge::ModbusBridge(net::Loop& loop, const client::Access& access, const net::Endpoint& endpoint,
                            const ModbusOptions& options, const std::optional<std::filesystem::path>& map_file)
     : loop_(loop),
+      writers_(options.allow_writes ? std::optional(options.writers) : std::nullopt),
       plant_(loop, access,
              {.role = options.allow_writes ? ControllerRole::primary : ControllerRole::observer,
               .prompt_receipts = true,
@@ -42,6 +43,7 @@ ModbusBridge::ModbusBridge(net::Loop& loop, const client::Access& access, const 
     upkeep_.emplace(loop, 250ms, [this] {
         bank_->release_idle_valves();
         last_values_->poll();
+        report_refused_writes();
     });
     loop.run_until([this] { return last_values_->done(); }, wait_for_history);
     // Each look wakes a thread, and only a write needs its time.
@@ -52,6 +54,7 @@ ModbusBridge::ModbusBridge(net::Loop& loop, const client::Access& access, const 
 
 void ModbusBridge::finish() {
     server_.reset();
+    report_refused_writes();
     plant_.finish();
 }
 
@@ -73,7 +76,17 @@ Refusal ModbusBridge::pass_to_loop(ModbusRequest& request, const std::stop_token
     }
 }
 
+// Anyone may call, so the gateways hear of it only a few times a second.
+void ModbusBridge::report_refused_writes() {
+    for (const std::string& caller : std::exchange(refused_callers_, {}))
+        plant_.report_refusal(fmt::format("{} may not write through this Modbus server", caller));
+}
+
 std::optional<Refusal> ModbusBridge::answer(ModbusRequest& request) {
+    if (request.writes && !(writers_ && writers_->has(request.reception.caller))) {
+        refused_callers_.insert(request.reception.caller);
+        return Refusal::illegal_function;
+    }
     if (!bank_->layout().has_function(request.function)) return Refusal::illegal_function;
     std::optional<Refusal> refusal;
     // Marks that have fallen due come first. Time then stands still, so a valve that is found reachable gets its

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 
 #include "punctual/bridge/last_values.hpp"
 #include "punctual/bridge/modbus_server.hpp"
@@ -23,8 +24,11 @@ private:
     Refusal pass_to_loop(ModbusRequest& request, const std::stop_token& stop);
     /// Nothing if it has to be asked again shortly.
     std::optional<Refusal> answer(ModbusRequest& request);
+    void report_refused_writes();
 
     net::Loop& loop_;
+    std::optional<net::AddressRanges> writers_;  ///< Nothing for a read-only server.
+    std::set<std::string> refused_callers_;      ///< Since the last report.
     /// With writes it is the plant's controller, so the history gets its marks of the sensors too.
     client::ControllerClient plant_;
     std::optional<RegisterBank> bank_;

@@ -8,6 +8,8 @@
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
 
+#include "punctual/net/address_ranges.hpp"
+
 namespace punctual::bridge {
 namespace {
 
@@ -127,11 +129,13 @@ void ModbusSession::serve(const std::stop_token& stop) {
     setsockopt(socket_.number(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
     const std::unique_ptr<modbus_t, decltype(&modbus_free)> context(modbus_new_tcp(nullptr, 0), modbus_free);
     modbus_set_socket(context.get(), socket_.number());
+    const std::string caller = net::peer_address(socket_.number());
     Adu adu{};
     while (const int length = receive(input_, adu)) {
         last_request_ = net::machine_now();
         ModbusRequest request{.reception = input_.reception()};
         request.reception.connection = number_;
+        request.reception.caller = caller;
         Refusal refusal = parse(adu, length, request);
         if (refusal == Refusal::none) refusal = answer_(request, stop);
         // libmodbus adds the exception's bit, and would carry out of a function code that has it already.

@@ -167,7 +167,7 @@ ProcessImage::Dispatch ProcessImage::command(const std::map<FlowId, Payload>& co
 
     for (const auto& [valve, payload] : commands) {
         find(valve)->writes.on_sent(reception, format(valve)->flow());
-        port_.send(valve, payload, reception.earliest);
+        port_.send_for(reception.caller, valve, payload, reception.earliest);
     }
     return Dispatch::sent;
 }

@@ -4,6 +4,7 @@
 
 #include "punctual/bridge/process_image.hpp"
 #include "punctual/bridge/register_map.hpp"
+#include "punctual/net/address_ranges.hpp"
 
 namespace punctual::bridge {
 
@@ -24,6 +25,7 @@ struct ModbusOptions {
     /// Reads take it to be `high_first` if it is not stated. A write in the wrong order can shut a valve, so whoever
     /// takes writes must state it: here, or in the rows of their own map.
     std::optional<WordOrder> word_order;
+    net::AddressRanges writers = net::AddressRanges::of_loopback();  ///< The peers whose writes are allowed.
 };
 
 /// What a plant's registers and bits hold, and what a write to them does. It does no I/O.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <string>
+
 #include "punctual/core/flow.hpp"
 
 namespace punctual::bridge {
@@ -9,6 +11,7 @@ struct Reception {
     Instant earliest = Instant::min();
     Instant latest = Instant::min();
     std::uint64_t connection = 0;  ///< One connection's requests are handled in the order in which they were sent.
+    std::string caller;            ///< Its IP address.
 };
 
 /// The writes to one valve: which may still be sent, and whether they keep it at the value that it last confirmed.

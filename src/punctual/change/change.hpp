@@ -4,8 +4,8 @@
 #include "punctual/change/gateway_steps.hpp"
 #include "punctual/change/rollout.hpp"
 #include "punctual/change/trial.hpp"
-#include "punctual/plant/difference.hpp"
 #include "punctual/plant/numbering.hpp"
+#include "punctual/wire/difference.hpp"
 
 namespace punctual::change {
 

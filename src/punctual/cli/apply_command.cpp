@@ -8,6 +8,7 @@
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/live_options.hpp"
 #include "punctual/cli/shared_options.hpp"
+#include "punctual/client/rights.hpp"
 #include "punctual/live/provisioning/started_settings.hpp"
 
 namespace punctual::cli {
@@ -90,7 +91,7 @@ public:
         const Plant plant = files_.load();
         running_.choose_plant(files_.folder);
         const client::Access access = running_.access(LivePlantOptions::Use::commanding);
-        client::require_change_right(net::identity_of(access.credential));
+        require_right(client::Right::configure, access);
         const auto say = [this](const std::string& text) {
             fmt::print(json_ ? stderr : stdout, "{}\n", text);
             std::fflush(stdout);

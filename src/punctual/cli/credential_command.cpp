@@ -2,33 +2,78 @@
 
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/live_options.hpp"
+#include "punctual/cli/time_text.hpp"
+#include "punctual/gateway/revocations.hpp"
 #include "punctual/live/provisioning/certificates_end.hpp"
 #include "punctual/live/provisioning/consult.hpp"
 #include "punctual/live/provisioning/original.hpp"
+#include "punctual/live/provisioning/plant_numbers.hpp"
 #include "punctual/live/provisioning/provision.hpp"
 #include "punctual/live/provisioning/revoked_list.hpp"
+#include "punctual/plant/words.hpp"
 
 namespace punctual::cli {
 namespace {
+
+/// A certificate with so many fits a TLS handshake.
+constexpr std::size_t most_names = 200;
+
+/// Throws BadInput for a name that is no flow's or loop's, since the client would silently lack what was meant.
+void spell_as_listed(std::vector<std::string>& names, const Directory& lists) {
+    NameIndex known;
+    for (const FlowEntry& flow : lists.flows) {
+        for (const std::string* name : {&flow.name, &flow.loop}) {
+            if (!name->empty()) known.add(*name);
+        }
+    }
+    for (std::string& name : names) {
+        const std::optional<std::size_t> found = known.find(name);
+        if (!found)
+            throw BadInput(fmt::format("the plant has no loop or flow {}{}", shown(name), advice(name, known.names())));
+        name = known.names()[*found];
+    }
+}
+
+UtcTime end_at(const std::string& text) {
+    const UtcTime now = net::utc_now();
+    std::optional<UtcTime> end = parse_time(text, now);
+    if (!end)
+        throw BadInput(fmt::format("--until: {} is neither a UTC time such as 2027-03-01T18:00, nor a span such as 8h",
+                                   shown(text)));
+    // `parse_time` counts a span backwards.
+    if (text.find('-') == std::string::npos) end = now + (now - *end);
+    if (*end <= now) throw BadInput(fmt::format("--until: {} has passed", to_the_second(*end)));
+    return std::chrono::ceil<std::chrono::seconds>(*end);
+}
 
 class CredentialCommand final : public Command {
 public:
     void declare(Arguments& arguments) override {
         plant_.declare(arguments, "NAME", "The client's name, which the history keeps with its commands");
-        arguments.flag("--command", command_, "Let it command valves and change the plant, as well as read");
+        arguments.flag("--command", permit_.may_command, "Let it command valves that no other controller has");
+        arguments.flag("--take-over", permit_.may_take_over, "Let it command, and take valves from other controllers");
+        arguments.flag("--configure", permit_.may_configure, "Let it change the lists of devices and flows");
+        arguments.add("--only", permit_.only, "The loops and flows that it may read or command. Default: all")
+            .called("NAME");
+        arguments
+            .add("--until", until_, "When it ends: a UTC time such as 2027-03-01T18:00, or a span such as 8h or 30d")
+            .called("TIME");
+        arguments.flag("--list", list_, "Print each client's name and rights");
         arguments.flag("--revoke", revoke_, "Turn this client away from now on");
         arguments.footer("Prints the client's folder. Copy it to the client's machine, and name it with --access.");
     }
 
     ExitStatus run() override {
         const auto words = plant_.words();
-        if (words.size() != 1) throw BadInput("give one name: punctual credential [PLANT] NAME");
+        if (words.size() != (list_ ? 0 : 1))
+            throw BadInput("give one name or --list: punctual credential [PLANT] NAME");
+        if ((revoke_ || list_) && (permit_ != Permit{} || until_ || (revoke_ && list_)))
+            throw BadInput("--revoke and --list take no other option. To change a client's rights, issue another");
         const live::StateFolder state = plant_.state();
         live::require_provisioned(state);
         if (revoke_) return revoke(state, words.front());
-        live::learn_revoked(state);
-        const auto rights = command_ ? net::Rights::commander : net::Rights::reader;
-        fmt::print("{}\n", live::add_client(state, words.front(), rights).string());
+        if (list_) return list(state);
+        fmt::print("{}\n", live::issue_client(state, words.front(), permit_for(state)).string());
         if (live::life_of_new_certificate(state) <= 0s) {
             fmt::print(stderr,
                        "Its certificate has expired, like all that this state folder knows of. Run `punctual renew "
@@ -38,9 +83,36 @@ public:
     }
 
 private:
+    [[nodiscard]] Permit permit_for(const live::StateFolder& state) const {
+        Permit permit = permit_;
+        permit.may_command |= permit.may_take_over;
+        if (permit.may_configure && !permit.only.empty())
+            throw BadInput("--configure can't go with --only: a change of the lists can move any flow into a loop");
+        if (permit.only.size() > most_names)
+            throw BadInput(fmt::format("--only takes {} names at most: name loops, not flows", most_names));
+        if (!permit.only.empty()) spell_as_listed(permit.only, live::known_numbering(state).directory);
+        if (until_) permit.until = end_at(*until_);
+        return permit;
+    }
+
+    static ExitStatus list(const live::StateFolder& state) {
+        live::learn_revoked(state);
+        const std::set<std::string> revoked = live::revoked_clients(state);
+        for (const auto& folder : std::set<live::Path>(std::filesystem::directory_iterator(state.clients()), {})) {
+            if (!exists(folder / client::credential_file)) continue;
+            const net::Identity holder = net::identity_of(client::read_access(folder).credential);
+            fmt::print("{}: {}\n", holder.name,
+                       revoked.contains(revoked_name(holder.name)) ? "revoked" : to_text(holder.permit()));
+        }
+        return ExitStatus::ok;
+    }
+
     static ExitStatus revoke(const live::StateFolder& state, const std::string& name) {
-        const bool known = live::revoke_client(state, name);
-        live::keep_revoked_copy(state);
+        live::Confirmations gateways;
+        const bool known = live::revoke_client(state, name, [&] {
+            live::keep_revoked_copy(state);
+            gateways = live::spread_revoked(state);
+        });
         if (const auto original = live::find_original(state)) {
             fmt::print(stderr,
                        "This counts in {} too. If it is a rehearsal, take the name out of {} now, and make the empty "
@@ -48,7 +120,6 @@ private:
                        original->root.string(), live::outside_copy(state, "revoked", ".txt").value().string(),
                        (state.root / live::drill_file).string());
         }
-        const live::Confirmations gateways = live::spread_revoked(state);
         if (!gateways.by_majority) {
             fmt::print(
                 stderr,
@@ -68,7 +139,9 @@ private:
     }
 
     LivePlantOptions plant_;
-    bool command_ = false;
+    Permit permit_;
+    std::optional<std::string> until_;
+    bool list_ = false;
     bool revoke_ = false;
 };
 

@@ -11,6 +11,7 @@
 #include "punctual/core/lineage.hpp"
 #include "punctual/plant/plant.hpp"
 #include "punctual/plant/words.hpp"
+#include "punctual/wire/audit_rows.hpp"
 
 namespace punctual::cli {
 namespace {
@@ -52,6 +53,7 @@ std::string read_all(net::Loop& loop, ControlPort& plant, HistoryQuery query,
 /// A change's serial is its date, unless the clocks had been set back behind earlier changes. It then shows which date
 /// the change came after. Otherwise this is UtcTime::min().
 UtcTime date_passed_by(const HistoryRow& change) {
+    if (change.kind != RowKind::status && change.kind != RowKind::gateway) return UtcTime::min();
     const UtcTime date{Duration(std::min(change.serial, Serial{codec::max_ticks}))};
     return date - 1s > change.at ? date : UtcTime::min();
 }
@@ -64,7 +66,7 @@ public:
         arguments.add("--from", from_, "A UTC time such as 2027-01-05T11:25, or an age such as 10m").called("TIME");
         arguments.add("--to", to_, "Likewise; not included").called("TIME");
         arguments.add("--kind", kind_, "Default: a sensor's readings, and a valve's commands and fail-safe actions")
-            .one_of({"readings", "receipts", "commands", "fail-safes", "status", "gateways"});
+            .one_of({"readings", "receipts", "commands", "fail-safes", "status", "gateways", "audit"});
         arguments.flag("--json", json_, "Print a JSON object on each line, not CSV");
         arguments.footer(
             "Example, for every mark of the night in order of time: punctual history --kind status --from 12h\n"
@@ -94,8 +96,8 @@ public:
             const std::string doubt = read_all(loop, plant, query, [&](const HistoryRow& row) {
                 if (query.kind == RowKind::arrival || query.kind == RowKind::command) return table.print(flow, row);
                 if (changes.size() == most_changes)
-                    throw BadInput(fmt::format("there are over {} changes of status: ask for less", most_changes));
-                if (row.kind != RowKind::fail_safe) reached = std::max(reached, date_passed_by(row));
+                    throw BadInput(fmt::format("there are over {} such rows: ask for less", most_changes));
+                reached = std::max(reached, date_passed_by(row));
                 changes.emplace(std::max(row.at, reached), std::pair(row, &flow));
             });
             if (incomplete.empty()) incomplete = doubt;
@@ -146,6 +148,9 @@ private:
     /// Those that have rows of the kind that was asked for: at least one.
     [[nodiscard]] std::vector<FlowEntry> chosen_in(const Directory& directory) const {
         if (kind_ == "gateways") return gateways_in(directory);
+        if (kind_ == "audit" && !plant_.words().empty())
+            throw BadInput("the audit trail is the whole plant's: give no name");
+        if (kind_ == "audit") return {{.spec = {.id = wire::audit_flow}}};
         const client::FlowChoice choice(directory, plant_.words(), client::FlowChoice::Removed::too);
         std::vector<FlowEntry> flows;
         std::ranges::copy_if(with_removed(directory).flows, std::back_inserter(flows),
@@ -177,6 +182,7 @@ private:
     [[nodiscard]] RowKind kind_of(const FlowEntry& flow) const {
         if (kind_ == "gateways") return RowKind::gateway;
         if (kind_ == "status") return RowKind::status;
+        if (kind_ == "audit") return RowKind::audit;
         if (kind_ == "fail-safes") return RowKind::fail_safe;
         return flow.spec.direction == Direction::down && kind_ != "receipts" ? RowKind::command : RowKind::arrival;
     }
@@ -188,8 +194,8 @@ private:
     bool json_ = false;
 };
 
-const Registration<HistoryCommand> history_command{"history",
-                                                   "Print stored readings, moves of valves or changes of status"};
+const Registration<HistoryCommand> history_command{
+    "history", "Print stored readings, moves of valves, changes of status or the audit trail"};
 
 }  // namespace
 }  // namespace punctual::cli

@@ -10,6 +10,7 @@
 #include "punctual/record/csv_file.hpp"
 #include "punctual/values/json.hpp"
 #include "punctual/values/quality.hpp"
+#include "punctual/wire/audit_rows.hpp"
 
 namespace punctual::cli {
 namespace {
@@ -17,6 +18,10 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 Json fields_of(const std::string& flow, const HistoryRow& row) {
+    if (row.kind == RowKind::audit) {
+        const auto [at, event, who, gateway, detail] = wire::audit_entry(row);
+        return {{"time", to_text(at)}, {"event", name(event)}, {"who", who}, {"detail", detail}, {"gateway", gateway}};
+    }
     if (row.kind == RowKind::gateway) {
         return {{"time", to_text(row.at)},
                 {"gateway", flow},
@@ -37,7 +42,7 @@ Json fields_of(const std::string& flow, const HistoryRow& row) {
     return fields;
 }
 
-bool has_payload(RowKind kind) { return kind != RowKind::status && kind != RowKind::gateway; }
+bool has_payload(RowKind kind) { return kind != RowKind::status && kind != RowKind::gateway && kind != RowKind::audit; }
 
 std::string cell(const Json& field) {
     if (field.is_number_float()) return fmt::to_string(field.get<double>());

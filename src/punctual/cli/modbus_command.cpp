@@ -20,7 +20,9 @@ public:
             .add("--listen", listen_, "Modbus has no authentication: any other host than loopback exposes the plant")
             .called("[HOST:]PORT");
         arguments.flag("--allow-writes", options_.allow_writes,
-                       "Let every client command valves. State their word order too");
+                       "Let clients command valves. State their word order too");
+        arguments.add("--write-from", write_from_, "The addresses or networks that may write. Default: this machine")
+            .called("ADDRESS[/BITS]");
         arguments.flag("--high-word-first", high_word_first_,
                        "A value's first register is its high word, as mbpoll -B has it. The default for reads");
         arguments.flag("--low-word-first", low_word_first_,
@@ -34,6 +36,7 @@ public:
     ExitStatus run() override {
         options_.word_order = stated_word_order();
         const net::Endpoint endpoint = endpoint_option("--listen", listen_).value();
+        choose_writers(endpoint);
         using Use = LivePlantOptions::Use;
         const client::Access access = plant_.access(options_.allow_writes ? Use::commanding : Use::reading);
         net::Loop loop;
@@ -58,6 +61,21 @@ public:
     }
 
 private:
+    void choose_writers(const net::Endpoint& endpoint) {
+        if (!options_.allow_writes && !write_from_.empty()) throw BadInput("--write-from needs --allow-writes");
+        try {
+            if (!write_from_.empty()) options_.writers = net::AddressRanges(write_from_);
+        } catch (const std::invalid_argument& error) {
+            throw BadInput(fmt::format("--write-from: {}", error.what()));
+        }
+        const bool is_local = endpoint.host == "localhost" || options_.writers.has(endpoint.host);
+        if (options_.allow_writes && write_from_.empty() && !is_local) {
+            throw BadInput(
+                "beyond loopback, --allow-writes needs the masters' addresses, as in --write-from 10.0.0.7 "
+                "10.0.1.0/24");
+        }
+    }
+
     [[nodiscard]] std::optional<bridge::WordOrder> stated_word_order() const {
         if (high_word_first_ && low_word_first_) throw BadInput("give --high-word-first or --low-word-first, not both");
         if (high_word_first_) return bridge::WordOrder::high_first;
@@ -72,6 +90,7 @@ private:
 
     LivePlantOptions plant_;
     std::string listen_ = "1502";
+    std::vector<std::string> write_from_;
     bridge::ModbusOptions options_;
     std::optional<std::filesystem::path> map_file_;
     bool map_ = false;

@@ -9,6 +9,7 @@
 #include "punctual/cli/live_options.hpp"
 #include "punctual/cli/shared_options.hpp"
 #include "punctual/client/controller_client.hpp"
+#include "punctual/client/rights.hpp"
 #include "punctual/core/status_timing.hpp"
 #include "punctual/plant/words.hpp"
 #include "punctual/values/payload_format.hpp"
@@ -49,11 +50,11 @@ public:
         if (words.size() < 2 || (hex_ && words.size() > 2))
             throw BadInput("give a flow and a value: punctual send [PLANT] FLOW VALUE...");
         const client::Access access = plant_.access(LivePlantOptions::Use::commanding);
-        require_command_right(access);
+        require_right(take_over_ ? client::Right::take_over : client::Right::command, access);
         net::Loop loop;
         client::ControllerClient plant(loop, access, {.prompt_receipts = true, .sends_openings = true});
         plant.connect();
-        const FlowSpec flow = plant.spec(words[0]);
+        const FlowSpec flow = spec_of(plant, words[0]);
         // So that a mistake takes the valve from nobody.
         static_cast<void>(payload_for(plant, words[0], std::span(words).subspan(1)));
 
@@ -103,6 +104,14 @@ public:
 private:
     void on_command_result(const CommandResult& result) override { result_ = result; }
     void on_charge(FlowId /*flow*/, bool /*in_charge*/) override { take_over_ = false; }
+
+    static FlowSpec spec_of(client::ControllerClient& plant, const std::string& name) try {
+        return plant.spec(name);
+    } catch (const BadInput&) {
+        // It may have a refusal to report.
+        plant.finish();
+        throw;
+    }
 
     /// Throws BadInput unless the list in force lets the flow have that value.
     [[nodiscard]] Payload payload_for(const client::ControllerClient& plant, const std::string& name,

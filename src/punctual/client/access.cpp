@@ -89,21 +89,6 @@ Access read_access(const std::filesystem::path& folder) {
     }
 }
 
-void require_command_right(const Access& access) {
-    const net::Identity identity = net::identity_of(access.credential);
-    if (identity.may_command()) return;
-    throw BadInput(
-        fmt::format("{} may not command valves: `punctual credential NAME --command` makes a client that may",
-                    shown(identity.name)));
-}
-
-void require_change_right(const net::Identity& identity) {
-    if (identity.rights == net::Rights::commander) return;
-    throw BadInput(
-        fmt::format("{} may not change the plant: `punctual credential NAME --command` makes a client that may",
-                    shown(identity.name)));
-}
-
 net::Connector gateway_connector(net::Loop& loop, const Access& access, const std::string& gateway,
                                  net::Handshake handshake) {
     return net::tls_connector(loop, access.credential, access.addresses.gateways.at(gateway),

@@ -37,10 +37,8 @@ struct Access {
 
 /// Throws BadInput, also if others may read the credential. Links that use it follow its file as that is renewed.
 Access read_access(const std::filesystem::path& folder);
-/// Throws BadInput unless the credential may command valves.
+/// Throws BadInput unless the credential may command valves. See `require_right`.
 void require_command_right(const Access& access);
-/// Throws BadInput unless the client may change the plant.
-void require_change_right(const net::Identity& identity);
 
 net::Connector gateway_connector(net::Loop& loop, const Access& access, const std::string& gateway,
                                  net::Handshake handshake = net::Handshake::at_once);

@@ -6,6 +6,7 @@
 
 #include "punctual/client/flow_choice.hpp"
 #include "punctual/client/gateway_dialer.hpp"
+#include "punctual/client/rights.hpp"
 #include "punctual/client/seen_file.hpp"
 #include "punctual/client/unsent_file.hpp"
 #include "punctual/host/entropy.hpp"
@@ -20,6 +21,8 @@ namespace {
 
 /// How late a process without real-time priority may wake on a loaded machine.
 constexpr Duration scheduling_delay = 20ms;
+/// A link that is closed at once is reset, and its gateway may then not read the last message.
+constexpr Duration time_to_read_a_report = 2 * beat_period;
 
 ControllerRole role_of(const Access& access, const ControllerOptions& options) {
     return net::identity_of(access.credential).may_command() ? options.role : ControllerRole::observer;
@@ -109,6 +112,20 @@ struct ControllerClient::Parts final : ControlListener {
         work();
     }
 
+    void report_refusal(const std::string& detail) {
+        call([&] { controller.report_refusal(detail); });
+        linger_until = controller.now() + time_to_read_a_report;
+    }
+
+    /// The gateways would refuse it too, but could not tell the application why.
+    void require(Right right) {
+        const std::string lack = lack_of(right, identity);
+        if (lack.empty()) return;
+        report_refusal(refusal_of(right));
+        throw BadInput(lack);
+    }
+
+    Instant linger_until = Instant::min();
     bool stands_still = false;
     net::Identity identity;
     bool observer;
@@ -160,13 +177,23 @@ std::function<bool()> ControllerClient::wind_up(Duration patience) {
     parts_->call([&] { parts_->controller.wind_up(now() + patience / 2); });
     return [weak = std::weak_ptr(parts_)] {
         const auto parts = weak.lock();
-        return !parts || parts->controller.history_kept();
+        return !parts || (parts->controller.history_kept() && parts->controller.now() >= parts->linger_until);
     };
 }
 
 bool ControllerClient::history_kept() const { return parts_->controller.history_kept(); }
 
-FlowSpec ControllerClient::spec(std::string_view name) const { return flow_named(directory(), name).spec; }
+FlowSpec ControllerClient::spec(std::string_view name) const try {
+    return flow_named(directory(), name).spec;
+} catch (const BadInput&) {
+    const std::vector<std::string> only = parts_->identity.permit().only;
+    if (only.empty()) throw;
+    parts_->report_refusal(fmt::format("may not use {}", shown(name)));
+    throw BadInput(fmt::format("{} may use only {}, which has no flow {}", shown(parts_->identity.name),
+                               fmt::join(only, ", "), shown(name)));
+}
+
+void ControllerClient::report_refusal(const std::string& detail) { parts_->report_refusal(detail); }
 
 UtcTime ControllerClient::history_date() { return parts_->controller.history_date(); }
 
@@ -229,12 +256,18 @@ void ControllerClient::close(FlowId flow) {
 }
 
 void ControllerClient::take_over(FlowId flow) {
+    if (!parts_->observer) parts_->require(Right::take_over);
     parts_->call([&] { parts_->controller.take_over(flow); });
 }
 
 CommandId ControllerClient::send(FlowId flow, const Payload& payload, Instant issued) {
+    return send_for({}, flow, payload, issued);
+}
+
+CommandId ControllerClient::send_for(const std::string& caller, FlowId flow, const Payload& payload, Instant issued) {
+    if (parts_->observer && !parts_->identity.may_command()) report_refusal(refusal_of(Right::command));
     CommandId id{};
-    parts_->call([&] { id = parts_->controller.send(flow, payload, issued); });
+    parts_->call([&] { id = parts_->controller.send_for(caller, flow, payload, issued); });
     return id;
 }
 
@@ -243,7 +276,7 @@ void ControllerClient::history(const HistoryQuery& query, std::function<void(His
 }
 
 void ControllerClient::propose(const Directory& directory) {
-    require_change_right(parts_->identity);
+    parts_->require(Right::configure);
     Directory revised = directory;
     const std::vector<std::string> mistakes = revise_formats(revised, this->directory(), net::utc_now());
     if (!mistakes.empty()) throw std::invalid_argument(mistakes.front());

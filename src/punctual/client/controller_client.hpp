@@ -60,7 +60,7 @@ public:
     [[nodiscard]] std::function<bool()> wind_up(Duration patience);
     /// Whether every command has ended, and the gateways have stored all of this controller's history.
     [[nodiscard]] bool history_kept() const;
-    /// These two throw BadInput for a name that the plant lacks.
+    /// These two throw BadInput for a name that the plant lacks, or that the credential is not for.
     [[nodiscard]] FlowSpec spec(std::string_view name) const;
     [[nodiscard]] FlowId flow(std::string_view name) const { return spec(name).id; }
     /// The gateways' time of day, by which history is dated. It is this machine's until one has given it.
@@ -69,6 +69,8 @@ public:
     [[nodiscard]] UtcTime history_from(Instant since);
     /// Sends a command that is issued now.
     CommandId send(FlowId flow, const Payload& payload) { return send(flow, payload, now()); }
+    /// Adds to the gateways' audit trail that this client has refused its user or a caller something.
+    void report_refusal(const std::string& detail);
     /// Why `propose` would leave this flow's <D, q> as it is. Empty if it would not.
     [[nodiscard]] std::string obstacle(const FlowSpec& wanted) const;
     /// For a listener that queues readings: counts one that has expired in the queue as a miss.
@@ -93,6 +95,7 @@ public:
     void close(FlowId flow) override;
     void take_over(FlowId flow) override;
     CommandId send(FlowId flow, const Payload& payload, Instant issued) override;
+    CommandId send_for(const std::string& caller, FlowId flow, const Payload& payload, Instant issued) override;
     void history(const HistoryQuery& query, std::function<void(History)> done) override;
     void propose(const Directory& directory) override;
 

@@ -99,6 +99,10 @@ public:
     virtual void take_over(FlowId flow) = 0;
     /// The deadline counts from `issued`, which is `now()` or a little earlier.
     virtual CommandId send(FlowId flow, const Payload& payload, Instant issued) = 0;
+    /// The same for a bridge. History names the `caller`, such as an address or a user, beside the bridge's own name.
+    virtual CommandId send_for(const std::string& /*caller*/, FlowId flow, const Payload& payload, Instant issued) {
+        return send(flow, payload, issued);
+    }
 
     /// Calls `done` once, within a few seconds for each page of rows, whichever gateways answer.
     /// The flow may be one that has been removed.

@@ -151,7 +151,20 @@ void Controller::take_over(FlowId flow) {
     logic_->on_gain_known(flow);
 }
 
+void Controller::report_refusal(const std::string& detail) {
+    control::GatewayLinks& gateways = logic_->around.gateways;
+    const wire::OwnRefusal refusal{logic_->around.config.instance + ++logic_->refusals, detail};
+    for (const control::GatewayLink& link : gateways.all()) {
+        gateways.send(link.link, refusal);
+        gateways.flush(link.link);
+    }
+}
+
 CommandId Controller::send(FlowId flow, const Payload& payload, Instant issued) {
+    return send_for({}, flow, payload, issued);
+}
+
+CommandId Controller::send_for(const std::string& caller, FlowId flow, const Payload& payload, Instant issued) {
     control::ValveFlow& valve = logic_->valve(flow);
     if (payload.size() != valve.spec().payload_bytes) {
         throw std::invalid_argument(
@@ -162,7 +175,7 @@ CommandId Controller::send(FlowId flow, const Payload& payload, Instant issued) 
     // Bytes without a label were not packed from values, as a scenario's are not.
     const bool has_limits = logic_->around.config.refuses_beyond_limits && label.limits && payload.label != Label{};
     const bool is_unsound = has_limits && !format_of(directory(), flow).refusal({payload, label}).empty();
-    valve.send(id, {payload, label}, std::min(issued, now()), is_unsound);
+    valve.send(id, {payload, label}, std::min(issued, now()), is_unsound, caller);
     logic_->flows.review(valve);
     if (valve.outran_checkpoint()) logic_->checkpoints.send();
     return id;
@@ -185,7 +198,8 @@ void Controller::history(const HistoryQuery& query, std::function<void(History)>
             std::ranges::count(past.departures, address, &Departure::address) == 0)
             throw std::invalid_argument(
                 fmt::format("the plant has never had a gateway at address {}", number(address)));
-    } else if (logic_->flows.find(query.flow) == nullptr && logic_->flows.find_removed(query.flow) == nullptr &&
+    } else if (query.kind != RowKind::audit && logic_->flows.find(query.flow) == nullptr &&
+               logic_->flows.find_removed(query.flow) == nullptr &&
                std::ranges::count(past.flows, query.flow, &RemovedFlow::id) == 0) {
         throw std::invalid_argument(fmt::format("the plant has never had a flow number {}", number(query.flow)));
     }

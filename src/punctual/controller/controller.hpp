@@ -102,6 +102,8 @@ public:
     void set_handshake_refusal(std::string why);
     /// Why `propose` would leave this flow's <D, q> as it is. Empty if it would not.
     [[nodiscard]] std::string obstacle(const FlowSpec& wanted) const;
+    /// Tells the gateways in reach, for their audit trail, what this client has refused its user or a caller.
+    void report_refusal(const std::string& detail);
     /// False if that gateway does not answer. Otherwise `answer` gets the next page that comes, if one does.
     bool ask_links(Address gateway, const wire::LinksWanted& wanted, wire::OnLinkPage answer);
     /// Likewise, but `answer` gets all that come from now on, from any gateway, with their instants on this clock.
@@ -116,6 +118,7 @@ public:
     void close(FlowId flow) override;
     void take_over(FlowId flow) override;
     CommandId send(FlowId flow, const Payload& payload, Instant issued) override;
+    CommandId send_for(const std::string& caller, FlowId flow, const Payload& payload, Instant issued) override;
     void history(const HistoryQuery& query, std::function<void(History)> done) override;
     void propose(const Directory& directory) override;
 

@@ -48,6 +48,7 @@ public:
     control::HistoryReader history;
     std::vector<ControlListener*> listeners;
     std::uint64_t commands = 0;
+    std::uint64_t refusals = 0;
     wire::OnLinkPage on_link_page;
     wire::OnLastArrivals on_last_arrivals;
 

@@ -55,6 +55,7 @@ bool Clients::place(Instant now, Client& client, const wire::Hello& hello) {
 }
 
 void Clients::turn_away(Instant now, Client& client, std::string why) {
+    if (client.refusal != why) on_refusal_(now, client.peer, why);
     client.refusal = std::move(why);
     client.hello.reset();
     client.history.reset();
@@ -126,10 +127,15 @@ void Clients::hold(Instant now) {
     if (held_.proofs.size() + held_.routes.size() >= most_held) deliver(now, {});
 }
 
-void Clients::tell_all(const wire::DirectoryUpdate& lists) const {
-    for (const Client& client : clients_) {
-        if (client.hello) outlet_.send(client.link, lists);
-    }
+void Clients::tell(Client& client, const wire::DirectoryUpdate& lists) {
+    client.scope = Scope(client.peer.permit, lists.directory);
+    if (!client.hello) return;
+    if (!client.scope.is_limited()) return outlet_.send(client.link, lists);
+    outlet_.send(client.link, wire::DirectoryUpdate{client.scope.part_of(lists.directory)});
+}
+
+void Clients::tell_all(const wire::DirectoryUpdate& lists) {
+    for (Client& client : clients_) tell(client, lists);
 }
 
 void Clients::expect_back(Instant now) { expected_until_ = now + redial_time; }
@@ -141,6 +147,9 @@ void Clients::catch_up(Instant now, Client& client) {
 
 void Clients::send(const Client& client, const wire::Evidence& evidence) {
     converted_ = evidence;
+    client.scope.keep(converted_.arrivals);
+    client.scope.keep(converted_.proofs);
+    client.scope.keep(converted_.routes);
     for (Arrival& arrival : converted_.arrivals) {
         const Instant latest = client.clock.latest_there(arrival.sent_after + arrival.uncertainty).value();
         arrival.sent_after = client.clock.earliest_there(arrival.sent_after);

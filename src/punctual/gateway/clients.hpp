@@ -6,6 +6,7 @@
 
 #include "punctual/gateway/history_search.hpp"
 #include "punctual/gateway/outlet.hpp"
+#include "punctual/gateway/scope.hpp"
 #include "punctual/wire/replication.hpp"
 
 namespace punctual {
@@ -19,6 +20,7 @@ public:
     struct Client {
         LinkId link{};
         Peer peer;
+        Scope scope;
         PeerClock clock;
         std::optional<wire::Hello> hello;  ///< While it has a place.
         std::shared_ptr<HistorySearch> history;
@@ -38,14 +40,17 @@ public:
         [[nodiscard]] bool takes_evidence(Instant now) const { return listens(now) && clock.answered(); }
     };
 
-    explicit Clients(Outlet<wire::ToController>& outlet) : outlet_(outlet) {}
+    using OnRefusal = std::function<void(Instant now, const Peer& client, const std::string& why)>;
+
+    Clients(Outlet<wire::ToController>& outlet, OnRefusal on_refusal)
+        : outlet_(outlet), on_refusal_(std::move(on_refusal)) {}
 
     /// It has a few seconds to ask for a place.
     Client& add(Instant now, LinkId link, const Peer& peer, double clock_ppm);
     /// Gives it a place of its kind, if need be that of a client that has stopped. Otherwise turns it away.
     bool place(Instant now, Client& client, const wire::Hello& hello);
     /// It gets nothing more but pulses that say why, and its link is closed in a moment.
-    static void turn_away(Instant now, Client& client, std::string why);
+    void turn_away(Instant now, Client& client, std::string why);
     void turn_away_if(Instant now, const std::function<bool(const Peer&)>& unwanted, const std::string& why);
     /// Removes those whose time is up, and gives their links.
     std::vector<LinkId> take_expired(Instant now);
@@ -58,7 +63,9 @@ public:
     /// The last few controllers whose links closed while they were talking and saving, and that have not come back.
     [[nodiscard]] std::vector<std::uint64_t> stopped() const;
 
-    void tell_all(const wire::DirectoryUpdate& lists) const;
+    /// Gives the client its part of these lists, by which its scope goes from now on.
+    void tell(Client& client, const wire::DirectoryUpdate& lists);
+    void tell_all(const wire::DirectoryUpdate& lists);
 
     /// For a moment, keeps what it delivers for clients that have yet to dial again.
     void expect_back(Instant now);
@@ -110,6 +117,7 @@ private:
     void send(const Client& client, const wire::Evidence& evidence);
 
     Outlet<wire::ToController>& outlet_;
+    OnRefusal on_refusal_;
     std::vector<Client> clients_;
     std::vector<std::uint64_t> stopped_;
     wire::Evidence held_;

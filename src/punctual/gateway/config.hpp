@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 
 #include "punctual/core/directory.hpp"
+#include "punctual/wire/audit_rows.hpp"
 #include "punctual/wire/replication.hpp"
 
 namespace punctual {
@@ -46,6 +48,8 @@ struct GatewayConfig {
     std::uint64_t old_repair_bytes_per_s = std::uint64_t{8} << 20;
     /// The channels that it has started with. They are the plant's for as long as the lists name none.
     std::vector<std::uint8_t> first_channels;
+    /// Gets each entry that this gateway adds to the audit trail, for its log. It must not call the gateway.
+    std::function<void(const wire::AuditEntry&)> on_audit;
 };
 
 }  // namespace punctual

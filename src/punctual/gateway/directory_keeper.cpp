@@ -65,8 +65,8 @@ DirectoryKeeper::DirectoryKeeper(const std::shared_ptr<const Directory>& given, 
         if (followed_.version == 0 && given->version < stamp_.version) followed_ = stamp_of(*given);
         if (knows_who_leaves_ && stamp_of(*given) != followed_ && same_gateways(*given, *directory_)) {
             offer_ = {given, std::nullopt};
-        } else {
-            follow(*given);
+        } else if (auto before = directory_; follow(*given)) {
+            replaced_ = std::move(before);
         }
         knows_who_leaves_ = true;
     } else {
@@ -223,10 +223,10 @@ void DirectoryKeeper::put_in_force(std::shared_ptr<const Directory> directory) {
     keep_names(*directory_);
     log_.reserve_room_for(directory_->flows);
     stamp_ = once_in_force_.emplace_back(stamp_of(*directory_));
-    specs_.clear();
+    entries_.clear();
     for (const FlowEntry& flow : directory_->flows) {
-        specs_.resize(std::max(specs_.size(), std::size_t{number(flow.spec.id)} + 1));
-        specs_[number(flow.spec.id)] = &flow.spec;
+        entries_.resize(std::max(entries_.size(), std::size_t{number(flow.spec.id)} + 1));
+        entries_[number(flow.spec.id)] = &flow;
     }
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "punctual/gateway/batch_log.hpp"
@@ -51,10 +52,18 @@ public:
     /// Of the one on this disk.
     [[nodiscard]] const wire::DirectoryStamp& saved_stamp() const { return saved_stamp_; }
     [[nodiscard]] const Directory& directory() const { return *directory_; }
+    /// The same, for keeping beyond a change.
+    [[nodiscard]] std::shared_ptr<const Directory> shared() const { return directory_; }
+    /// The disk's lists, if the folder's took their place at the start. It gives them only once.
+    std::shared_ptr<const Directory> take_replaced() { return std::exchange(replaced_, nullptr); }
     [[nodiscard]] const wire::DirectoryStamp& stamp() const { return stamp_; }
     /// Null for a flow that is not listed.
+    [[nodiscard]] const FlowEntry* entry(FlowId flow) const {
+        return number(flow) < entries_.size() ? entries_[number(flow)] : nullptr;
+    }
     [[nodiscard]] const FlowSpec* find(FlowId flow) const {
-        return number(flow) < specs_.size() ? specs_[number(flow)] : nullptr;
+        const FlowEntry* listed = entry(flow);
+        return listed != nullptr ? &listed->spec : nullptr;
     }
 
 private:
@@ -74,6 +83,7 @@ private:
     Buffer names_;  ///< The note of every flow's name, in its stored form, which is the smallest.
     std::shared_ptr<const Directory> directory_;
     std::shared_ptr<const Directory> confirmed_;
+    std::shared_ptr<const Directory> replaced_;
     wire::DirectoryStamp confirmed_stamp_;
     bool is_tentative_ = false;
     wire::DirectoryStamp saved_stamp_;
@@ -85,7 +95,7 @@ private:
     std::optional<Offer> offer_;
     std::string given_trouble_;
     std::map<Address, std::string> clashes_;
-    std::vector<const FlowSpec*> specs_;  ///< By flow number, into `directory_`.
+    std::vector<const FlowEntry*> entries_;  ///< By flow number, into `directory_`.
 };
 
 wire::DirectoryStamp stamp_of(const Directory& directory);

@@ -16,7 +16,7 @@ void FailSafeKeeper::on_reported(Instant now, const std::vector<FailSafeEvidence
     ports_.replicator.add(now, news.rows, [this, news, last = actions.back()](Instant stored_at) {
         remember(news.rows.back());
         for (const Clients::Client& client : ports_.clients.all()) {
-            if (client.hello) ports_.to_clients.send(client.link, news);
+            if (client.hello) tell(client, news);
         }
         ports_.mesh.confirm(stored_at, last);
     });
@@ -33,7 +33,7 @@ void FailSafeKeeper::remember(const wire::HistoryRow& action) {
     if (wire::supersedes(action, last)) last = action;
 }
 
-void FailSafeKeeper::on_hello(LinkId client, const Directory& lists) const {
+void FailSafeKeeper::on_hello(const Clients::Client& client, const Directory& lists) const {
     wire::FailSafes known{.recalled = true};
     for (const FlowEntry& entry : lists.flows) {
         const FlowId flow = entry.spec.id;
@@ -43,7 +43,12 @@ void FailSafeKeeper::on_hello(LinkId client, const Directory& lists) const {
                 {flow, wire::RowKind::arrival, receipt->serial, ports_.clock.utc(receipt->sent_after)});
         if (last_.contains(flow)) known.rows.push_back(last_.at(flow));
     }
-    if (!known.rows.empty()) ports_.to_clients.send(client, known);
+    tell(client, std::move(known));
+}
+
+void FailSafeKeeper::tell(const Clients::Client& client, wire::FailSafes news) const {
+    client.scope.keep(news.rows);
+    if (!news.rows.empty()) ports_.to_clients.send(client.link, news);
 }
 
 }  // namespace punctual

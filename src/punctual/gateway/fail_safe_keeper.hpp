@@ -28,10 +28,11 @@ public:
     /// A peer has just had this gateway store the batch.
     void add_copies(const wire::Batch& batch);
     /// Tells a new client each listed valve's last action and receipt, as far as this start of the gateway knows them.
-    void on_hello(LinkId client, const Directory& lists) const;
+    void on_hello(const Clients::Client& client, const Directory& lists) const;
 
 private:
     void remember(const wire::HistoryRow& action);
+    void tell(const Clients::Client& client, wire::FailSafes news) const;
 
     Ports ports_;
     std::map<FlowId, wire::HistoryRow> last_;

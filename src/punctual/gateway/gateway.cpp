@@ -133,6 +133,10 @@ void Gateway::on_radio_link(Instant now, bool up) { logic_->wired.on_radio_link(
 
 void Gateway::revoke(Instant now, const std::vector<std::string>& names) { logic_->wired.revoke(now, names); }
 
+void Gateway::record(Instant now, wire::AuditEvent event, const std::string& who, const std::string& detail) {
+    logic_->wired.record(now, event, who, detail);
+}
+
 void Gateway::set_unsure(bool unsure) { logic_->wired.set_unsure(unsure); }
 
 bool Gateway::is_unsure() const { return logic_->wired.is_unsure(); }

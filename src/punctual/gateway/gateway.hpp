@@ -54,6 +54,8 @@ public:
     /// Turns the clients of these names away for good, here and at every other gateway.
     void revoke(Instant now, const std::vector<std::string>& names);
     [[nodiscard]] wire::Revoked revoked() const;
+    /// Adds what the driver has done or refused to the audit trail. Refusals are counted for each `who`.
+    void record(Instant now, wire::AuditEvent event, const std::string& who, const std::string& detail);
     /// An unsure gateway serves no client until a peer that is sure, or an administrator, has named the revoked ones.
     void set_unsure(bool unsure);
     [[nodiscard]] bool is_unsure() const;

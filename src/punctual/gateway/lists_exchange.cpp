@@ -1,10 +1,14 @@
 #include "punctual/gateway/lists_exchange.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "punctual/core/lineage.hpp"
 #include "punctual/core/membership.hpp"
+#include "punctual/gateway/administrators.hpp"
+#include "punctual/gateway/change_lines.hpp"
 #include "punctual/wire/list_rules.hpp"
 
 namespace punctual {
@@ -43,7 +47,11 @@ void ListsExchange::on_peer(Instant now, LinkId link, const wire::DirectoryUpdat
     if (link == asked_) asked_at_ = Instant::min();
     DirectoryKeeper& directory = gateway_.directory;
     const wire::DirectoryStamp theirs = stamp_of(update.directory);
+    const wire::DirectoryStamp own = directory.stamp();
     if (directory.is_tentative() && wins(theirs) && directory.give_way_to(update.directory)) {
+        gateway_.audit.record(now, wire::AuditEvent::change, "gateways",
+                              {fmt::format("version {}: of two changes at once, one is undone", own.version)},
+                              fmt::format("undone {} {}", own.version, own.checksum));
         gateway_.on_change(now);
         return confirm();
     }
@@ -92,19 +100,41 @@ bool ListsExchange::wins(const wire::DirectoryStamp& rival) const {
     return is_confirmed || (rival > own && gateway_.ring.quorum().meets_every_majority(votes_against));
 }
 
+void ListsExchange::record(Instant now, const std::string& author, const Directory& before) {
+    const Directory& after = gateway_.directory.directory();
+    if (after.version == before.version && same_lists(after, before)) return;
+    gateway_.audit.record(now, wire::AuditEvent::change, author, change_lines(before, after),
+                          fmt::format("{} {}", after.version, gateway_.directory.stamp().checksum));
+}
+
+bool ListsExchange::originate(Instant now, const std::optional<std::string>& author,
+                              const std::function<bool()>& change) {
+    const std::shared_ptr<const Directory> before = gateway_.directory.shared();
+    if (!change()) return false;
+    record(now, author.value_or(gateway_.author_of_folder()), *before);
+    gateway_.on_change(now);
+    return true;
+}
+
+void ListsExchange::on_start(Instant now) {
+    if (const auto before = gateway_.directory.take_replaced()) record(now, folders_author, *before);
+}
+
 void ListsExchange::on_folder(Instant now, const Directory& given) {
-    if (gateway_.directory.offer(now, given)) gateway_.on_change(now);
+    originate(now, std::nullopt, [&] { return gateway_.directory.offer(now, given); });
     if (gateway_.directory.has_offer()) gateway_.quorum.poll(now);
 }
 
-void ListsExchange::on_proposal(Instant now, const wire::DirectoryUpdate& proposed) {
+void ListsExchange::on_proposal(Instant now, const wire::DirectoryUpdate& proposed, const std::string& author) {
     if (proposal_ || proposed.directory.version <= gateway_.directory.stamp().version) return;
-    proposal_ = {proposed, now};
+    proposal_ = {proposed, now, author};
     gateway_.quorum.poll(now);
 }
 
-void ListsExchange::take_change(Instant now, const Directory& newer) {
-    if (flaw_in(newer, gateway_.directory.directory()).empty()) adopt(now, newer);
+void ListsExchange::take_change(Instant now, const Directory& newer, const std::string& author) {
+    if (const std::string flaw = flaw_in(newer, gateway_.directory.directory()); !flaw.empty())
+        return gateway_.audit.refuse(now, author, "its change of the plant breaks a rule: " + flaw);
+    if (originate(now, author, [&] { return gateway_.directory.adopt(newer); })) confirm();
 }
 
 void ListsExchange::adopt(Instant now, const Directory& newer) {
@@ -127,9 +157,10 @@ void ListsExchange::advance(Instant now) {
     if (is_behind_ || (!proposal_ && !gateway_.directory.has_offer())) return;
     gateway_.quorum.renew(now);
     const Instant current_to = gateway_.quorum.current_to(now);
-    if (gateway_.directory.follow_folder(current_to)) gateway_.on_change(now);
+    originate(now, std::nullopt, [&] { return gateway_.directory.follow_folder(current_to); });
     if (!proposal_ || current_to < proposal_->since || !gateway_.quorum.majority_answered(proposal_->since)) return;
-    auto [proposed, made_from] = std::exchange(proposal_, std::nullopt)->update;
+    auto [update, since, author] = *std::exchange(proposal_, std::nullopt);
+    auto& [proposed, made_from] = update;
     if (made_from != gateway_.directory.stamp().version) return;
     // Only `apply` changes gateways or channels. A proposal from before its last change would undo that.
     const Directory& in_force = gateway_.directory.directory();
@@ -139,7 +170,7 @@ void ListsExchange::advance(Instant now) {
     proposed.version = in_force.version + 1;
     proposed.membership = in_force.membership;
     proposed.past.departures = in_force.past.departures;
-    take_change(now, proposed);
+    take_change(now, proposed, author);
 }
 
 bool ListsExchange::fetch_newer(Instant now) {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 
+#include "punctual/gateway/audit_trail.hpp"
 #include "punctual/gateway/clients.hpp"
 #include "punctual/gateway/directory_keeper.hpp"
 #include "punctual/gateway/read_quorum.hpp"
@@ -22,10 +23,12 @@ public:
         DirectoryKeeper& directory;
         Ring& ring;
         ReadQuorum& quorum;
-        const Clients& clients;
+        Clients& clients;
+        AuditTrail& audit;
         Outlet<wire::ToPeer>& to_peers;
         /// Other lists are in force.
         std::function<void(Instant)> on_change;
+        std::function<std::string()> author_of_folder;
     };
 
     explicit ListsExchange(Neighbours neighbours) : gateway_(std::move(neighbours)) {}
@@ -37,11 +40,13 @@ public:
     void on_peer(Instant now, LinkId link, const wire::DirectoryUpdate& update);
     void on_peer(Instant now, LinkId link, const wire::DirectorySaved& saved);
 
+    /// Call it once the gateway's parts have the lists that it starts with.
+    void on_start(Instant now);
     void on_folder(Instant now, const Directory& given);
     /// A controller sends its change again until it is confirmed.
-    void on_proposal(Instant now, const wire::DirectoryUpdate& proposed);
+    void on_proposal(Instant now, const wire::DirectoryUpdate& proposed, const std::string& author);
     /// An administrator has read a quorum itself. Lists that break the rules are ignored.
-    void take_change(Instant now, const Directory& newer);
+    void take_change(Instant now, const Directory& newer, const std::string& author);
     void on_written();
     /// Takes the lists that have been waiting, if it can. Call it before a client is served, and after each event.
     void advance(Instant now);
@@ -56,6 +61,7 @@ private:
     struct Proposal {
         wire::DirectoryUpdate update;
         Instant since;
+        std::string author;
     };
 
     [[nodiscard]] wire::DirectorySaved saved() const;
@@ -68,6 +74,11 @@ private:
     bool fetch_newer(Instant now);
     /// A peer's lists are taken whatever the rules say, since an earlier release may have put them in force.
     void adopt(Instant now, const Directory& newer);
+    /// Makes a change that no peer has sent. Its rows of the audit trail leave first, so a disk that has the lists has
+    /// been sent the rows, and peers need write none. Returns what `change` does: whether other lists are in force.
+    /// Without an `author`, the change is from the folder.
+    bool originate(Instant now, const std::optional<std::string>& author, const std::function<bool()>& change);
+    void record(Instant now, const std::string& author, const Directory& before);
     void confirm();
 
     Neighbours gateway_;

@@ -38,6 +38,10 @@ public:
     [[nodiscard]] bool is_saving() const { return !being_saved_.empty(); }
     [[nodiscard]] bool is_saved() const { return unsaved_.empty() && !is_saving(); }
 
+    [[nodiscard]] wire::Owner owner(FlowId valve) const {
+        return valves_.contains(valve) ? owner_of(valve, LinkId{}) : wire::Owner{};
+    }
+
     /// Casts the votes that are due, and tells the controllers what has changed. See `wire::Owners` for `votes`.
     void advance(Instant now, bool votes);
     [[nodiscard]] Instant next_wakeup() const { return next_lapse_; }

@@ -29,8 +29,12 @@ public:
     /// The newest, which may not be in force yet.
     [[nodiscard]] const PlantKeys& keys() const { return std::max(in_force_, switch_.keys); }
     [[nodiscard]] const std::string& warning() const { return folder_.warning; }
+    /// The gateway's own. Null until its folder has been read.
+    [[nodiscard]] const wire::Certificate* certificate() const {
+        return folder_.certificates.empty() ? nullptr : &folder_.certificates.front();
+    }
     [[nodiscard]] std::optional<UtcTime> certificate_ends() const {
-        return folder_.certificates.empty() ? std::nullopt : std::optional(folder_.certificates.front().expires);
+        return certificate() == nullptr ? std::nullopt : std::optional(certificate()->expires);
     }
 
 private:

@@ -30,9 +30,14 @@ Revocations::Revocations(const Notes& notes, Neighbours neighbours) : gateway_(s
     }
 }
 
-void Revocations::revoke(Instant now, const std::vector<std::string>& names) {
+void Revocations::revoke(Instant now, const std::vector<std::string>& names, const std::string& author) {
     const std::size_t known = names_.size();
-    for (const std::string& name : names) names_.insert(revoked_name(name));
+    for (const std::string& name : names) {
+        const auto [added, is_new] = names_.insert(revoked_name(name));
+        // A disk that is catching up is also told of revocations that were recorded long ago.
+        if (is_new && !author.empty() && gateway_.quorum.whole())
+            gateway_.audit.record(now, wire::AuditEvent::revocation, author, {harmless(*added)}, *added);
+    }
     if (names_.size() == known) return;
     gateway_.log.set_note(revoked_note, to_note(this->names()));
     gateway_.ring.send_to_all(wire::Revoked{this->names()});
@@ -44,7 +49,7 @@ Instant Revocations::known_to(Instant now) const {
 }
 
 void Revocations::on_client_link(Instant now, Clients::Client& client) {
-    if (has(client.peer)) return Clients::turn_away(now, client, revoked_text);
+    if (has(client.peer)) return gateway_.clients.turn_away(now, client, revoked_text);
     if (client.peer.needs_no_quorum || known_to(now) >= now) return;
     waiting_[client.link] = {now};
     gateway_.quorum.poll(now);
@@ -58,7 +63,7 @@ bool Revocations::hold(Instant now, Clients::Client& client, ByteView message) {
     if (waiting.bytes <= most_held_bytes) {
         waiting.messages.emplace_back(message.begin(), message.end());
     } else if (client.refusal.empty()) {
-        Clients::turn_away(now, client, no_quorum_text);
+        gateway_.clients.turn_away(now, client, no_quorum_text);
     }
     return true;
 }
@@ -84,13 +89,13 @@ void Revocations::tick(Instant now) {
     }
     std::vector<LinkId> readers;
     for (const Clients::Client& client : gateway_.clients.all()) {
-        const bool leased = !client.peer.may_command && !client.peer.needs_no_quorum;
+        const bool leased = !client.peer.permit.may_command && !client.peer.needs_no_quorum;
         if (leased && client.refusal.empty() && !waiting_.contains(client.link)) readers.push_back(client.link);
     }
     if (readers.empty()) return;
     gateway_.quorum.renew(now);
     if (known_to(now) > now - ReadQuorum::lease) return;
-    for (const LinkId link : readers) Clients::turn_away(now, *gateway_.clients.find(link), no_quorum_text);
+    for (const LinkId link : readers) gateway_.clients.turn_away(now, *gateway_.clients.find(link), no_quorum_text);
 }
 
 std::string Revocations::obstacle(Instant now, std::optional<LinkId> link) const {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "punctual/gateway/audit_trail.hpp"
 #include "punctual/gateway/batch_log.hpp"
 #include "punctual/gateway/clients.hpp"
 #include "punctual/gateway/read_quorum.hpp"
@@ -27,14 +28,16 @@ public:
         Ring& ring;
         ReadQuorum& quorum;
         Clients& clients;
+        AuditTrail& audit;
         /// Takes a message that was held.
         std::function<void(Instant, LinkId, ByteView)> resume;
     };
 
     Revocations(const Notes& notes, Neighbours neighbours);
 
-    /// Turns these clients away from now on, and tells the disk and the peers.
-    void revoke(Instant now, const std::vector<std::string>& names);
+    /// Turns these clients away from now on, and tells the disk and the peers. Names from a peer have no `author`, and
+    /// get no entry in the audit trail: that peer has made one.
+    void revoke(Instant now, const std::vector<std::string>& names, const std::string& author = {});
     void set_unsure(bool unsure) { gateway_.quorum.set_unsure(unsure); }
     void on_client_link(Instant now, Clients::Client& client);
     /// Returns false if the client has been let in, and the message is the caller's to handle.

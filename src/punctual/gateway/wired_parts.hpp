@@ -4,6 +4,7 @@
 #include <set>
 
 #include "punctual/core/fading_rate.hpp"
+#include "punctual/gateway/access_control.hpp"
 #include "punctual/gateway/administrators.hpp"
 #include "punctual/gateway/arrival_memory.hpp"
 #include "punctual/gateway/boot_keeper.hpp"
@@ -59,7 +60,7 @@ struct WiredSide::Parts {
     bool on_client_bytes(Instant now, LinkId link, ByteView bytes);
     void on_client_link(Instant now, LinkId link, const Peer& peer);
     /// Returns false if the client has no right to ask this.
-    bool on_client_message(Instant now, Clients::Client& client, const wire::ToGateway& message);
+    bool on_client_message(Instant now, Clients::Client& client, wire::ToGateway& message);
     void on_hello(Instant now, Clients::Client& client, const wire::Hello& hello);
     void on_interests(Instant now, const Clients::Client& client, const wire::Interests& news);
     void on_command(Instant now, const Clients::Client& client, const wire::Command& command);
@@ -82,12 +83,14 @@ struct WiredSide::Parts {
     SilentControllers silent_controllers;
     StoreTracker stores;
     Replicator replicator;
+    AuditTrail audit{config, clock, ring, replicator};
     ArrivalMemory last_arrivals;
     Repair repair;
     Clients clients;
     CarriedCommands carried;
     FailSafeKeeper fail_safes{{config, clock, replicator, last_arrivals, clients, to_clients, ports.mesh}};
     OwnerBook owners{[this](LinkId link, const wire::Owners& news) { to_clients.send(link, news); }};
+    AccessControl access{{clients, directory, owners, ring, clock, audit, std::bind_front(&Parts::on_interests, this)}};
     CheckpointKeeper checkpoints;
     ReadQuorum quorum;
     ListsExchange lists;

@@ -43,17 +43,20 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
       replicator(config, log, ring, to_peers, clock, ports.drops, counters, std::bind_front(&Parts::on_safe, this)),
       last_arrivals(now, directory.directory()),
       repair(config, log, ring, stores, clock, counters),
-      clients(to_clients),
+      clients(to_clients, [this](Instant at, const Peer& client,
+                                 const std::string& why) { audit.refuse(at, client.name, "turned away: " + why); }),
       checkpoints(config, notes_at_start, {log, directory, serial_blocks, stores, ring, clients, owners, to_clients}),
       quorum(ring, [this] { return checkpoints.whole(); }),
-      lists({directory, ring, quorum, clients, to_peers, std::bind_front(&Parts::spread_directory, this)}),
-      revocations(notes_at_start, {log, ring, quorum, clients, std::bind_front(&Parts::on_client_bytes, this)}),
+      lists({directory, ring, quorum, clients, audit, to_peers, std::bind_front(&Parts::spread_directory, this),
+             [this] { return administrators.author_of_folder(); }}),
+      revocations(notes_at_start, {log, ring, quorum, clients, audit, std::bind_front(&Parts::on_client_bytes, this)}),
       administrators({{ports.wire, counters},
                       log,
                       directory,
                       revocations,
                       renewals,
                       quorum,
+                      audit,
                       std::bind_front(&ListsExchange::take_change, &lists),
                       [this] { return checkpoints.flows_used(); },
                       config.first_channels,
@@ -68,6 +71,7 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
     if (const auto date = log.last_date()) clock.follow_last_life(now, *date);
     ring.set_directory(directory.directory());
     checkpoints.on_directory(now);
+    lists.on_start(now);
     ports.mesh.set_directory(directory.directory());
     for (const auto& blocks : serial_blocks.all()) {
         for (const wire::Checkpoint& block : blocks) ports.mesh.learn_serial(block.flow, block.next_serial);
@@ -121,13 +125,15 @@ void WiredSide::Parts::tick(Instant now) {
     for (const LinkId link : clients.take_expired(now)) ports.wire.close(link);
     if (const auto rows = carried.take_orphans(now, clients); !rows.empty()) replicator.add(now, rows, {});
     revocations.tick(now);
+    access.tick(now);
     // A message stands in for its device's heartbeat, and a lease has no time to spare for slow disks.
     for (const Arrival& arrival : replicator.take_held_up(now - beat_period)) {
         if (const FlowSpec* flow = directory.find(arrival.flow)) clients.add(now, sign_of_life(arrival, *flow));
     }
     const std::string not_ready = obstacle(now);
-    if (const auto rows = silent_controllers.tick(now, why_not_ready(now, log, ring).empty()); !rows.empty())
-        replicator.add(now, rows, {});
+    const bool can_store = why_not_ready(now, log, ring).empty();
+    if (const auto rows = silent_controllers.tick(now, can_store); !rows.empty()) replicator.add(now, rows, {});
+    audit.tick(now, can_store);
     for (const Clients::Client& client : clients.all()) {
         send_pulse(now, client, not_ready);
         grants.set_silence(client.link, now - client.heard_at);
@@ -308,7 +314,7 @@ void WiredSide::on_link_up(Instant now, LinkId link, const Peer& peer) {
         parts_->on_peer_link(now, link, *peer.gateway);
         parts_->mesh_peers.follow(now);
     } else if (peer.administrator) {
-        parts_->administrators.on_link_up(link);
+        parts_->administrators.on_link_up(link, peer.name);
     } else {
         parts_->on_client_link(now, link, peer);
     }
@@ -358,7 +364,14 @@ void WiredSide::on_read(Instant now, const std::vector<StoreEntry>& entries) {
 }
 
 void WiredSide::revoke(Instant now, const std::vector<std::string>& names) {
-    parts_->revocations.revoke(now, names);
+    parts_->revocations.revoke(now, names, folders_author);
+    parts_->advance(now);
+}
+
+void WiredSide::record(Instant now, wire::AuditEvent event, const std::string& who, const std::string& detail) {
+    AuditTrail& audit = parts_->audit;
+    event == wire::AuditEvent::refusal ? audit.refuse(now, who, detail)
+                                       : audit.record(now, event, who, {detail}, detail);
     parts_->advance(now);
 }
 
@@ -378,6 +391,7 @@ void WiredSide::follow(Instant now, const Directory& given) {
 wire::Renewal WiredSide::follow(wire::FolderSecrets secrets) { return parts_->renewals.on_folder(std::move(secrets)); }
 
 void WiredSide::close_disk(Instant now) {
+    parts_->audit.close(now);
     parts_->boots.close();
     parts_->serial_blocks.save_all();
     parts_->checkpoints.close();

@@ -30,9 +30,7 @@ struct Forgone final : net::Pending {
 };
 
 Peer peer_of(const net::Identity& identity) {
-    const bool commands = identity.may_command();
-    Peer peer{
-        .name = identity.name, .may_read = commands || identity.rights == net::Rights::reader, .may_command = commands};
+    Peer peer{.name = identity.name, .may_read = identity.is_client(), .permit = identity.permit()};
     peer.administrator = identity.rights == net::Rights::authority;
     if (identity.rights == net::Rights::gateway) peer.gateway = identity.address;
     return peer;
@@ -68,7 +66,7 @@ LinkWire::~LinkWire() = default;
 
 void LinkWire::accept(std::unique_ptr<net::Link> link) {
     const Peer peer = peer_of(link->peer().value());
-    const std::size_t most = peer.may_command ? max_links : max_links_for_readers;
+    const std::size_t most = peer.permit.may_command ? max_links : max_links_for_readers;
     if (!peer.gateway && !peer.administrator && (!peer.may_read || connections_.size() >= most)) return;
     const LinkId id{++last_id_};
     net::Link& kept = *(accepted_[id] = std::move(link));

@@ -18,6 +18,9 @@ namespace {
 constexpr std::array<std::string_view, 6> rights_names{"authority",   "gateway", "air",
                                                        "device-host", "reader",  "commander"};
 
+constexpr std::array<std::pair<std::string_view, bool Permit::*>, 3> roles{
+    {{"command", &Permit::may_command}, {"take-over", &Permit::may_take_over}, {"configure", &Permit::may_configure}}};
+
 void add_name_field(X509_NAME* subject, int field, std::string_view text) {
     require_openssl(
         X509_NAME_add_entry_by_NID(subject, field, MBSTRING_UTF8, reinterpret_cast<const unsigned char*>(text.data()),
@@ -29,6 +32,31 @@ std::string name_field(const X509_NAME* subject, int field) {
     std::array<char, 257> text{};
     X509_NAME_get_text_by_NID(subject, field, text.data(), text.size());
     return text.data();
+}
+
+std::vector<std::string> name_fields(const X509_NAME* subject, int field) {
+    std::vector<std::string> texts;
+    for (int place = -1; (place = X509_NAME_get_index_by_NID(subject, field, place)) >= 0;) {
+        const ASN1_STRING* text = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, place));
+        texts.emplace_back(reinterpret_cast<const char*>(ASN1_STRING_get0_data(text)), ASN1_STRING_length(text));
+    }
+    return texts;
+}
+
+void add_permit(X509_NAME* subject, const Permit& permit) {
+    for (const auto& [role, right] : roles) {
+        if (permit.*right) add_name_field(subject, NID_role, role);
+    }
+    for (const std::string& name : permit.only) add_name_field(subject, NID_name, name);
+    if (permit.until) add_name_field(subject, NID_description, std::to_string(permit.until->time_since_epoch() / 1s));
+}
+
+Permit permit_in(const X509_NAME* subject) {
+    Permit permit{.only = name_fields(subject, NID_name)};
+    const std::vector<std::string> stated = name_fields(subject, NID_role);
+    for (const auto& [role, right] : roles) permit.*right = std::ranges::count(stated, role) > 0;
+    for (const std::string& end : name_fields(subject, NID_description)) permit.until = UtcTime{std::stoll(end) * 1s};
+    return permit;
 }
 
 void add_extension(X509* certificate, int extension, const char* value) {
@@ -43,7 +71,7 @@ Identity identity_in(const X509_NAME* subject) {
     const std::string returns = name_field(subject, NID_generationQualifier);
     return {name_field(subject, NID_commonName), static_cast<Rights>(rights - rights_names.begin()),
             static_cast<Address>(std::stoul(name_field(subject, NID_serialNumber))),
-            returns.empty() ? 0 : static_cast<std::uint32_t>(std::stoul(returns))};
+            returns.empty() ? 0 : static_cast<std::uint32_t>(std::stoul(returns)), permit_in(subject)};
 }
 
 PrivateKey make_key() {
@@ -64,6 +92,7 @@ Certificate certify(const Identity& identity, EVP_PKEY* key, UtcTime expires, co
     add_name_field(subject, NID_organizationalUnitName, name(identity.rights));
     add_name_field(subject, NID_serialNumber, std::to_string(number(identity.address)));
     if (identity.returns > 0) add_name_field(subject, NID_generationQualifier, std::to_string(identity.returns));
+    add_permit(subject, identity.stated);
     const bool signs = issuer == nullptr || identity.is_same_holder(identity_of(issuer->chain.front().get()));
     add_extension(certificate, NID_basic_constraints, signs ? "critical,CA:TRUE" : "critical,CA:FALSE");
     add_extension(certificate, NID_key_usage, signs ? "critical,keyCertSign" : "critical,digitalSignature");

@@ -7,27 +7,32 @@
 #include <vector>
 
 #include "punctual/core/ids.hpp"
+#include "punctual/core/permit.hpp"
 #include "punctual/core/time.hpp"
 
 struct x509_st;
 
 namespace punctual::net {
 
-/// What a certificate lets its holder be. A `commander` is a `reader` that may also command valves and change the
-/// plant.
+/// What a certificate lets its holder be. A `commander` is a client that may do all, and a `reader` one that may do
+/// what its permit says. So a release that knows no permits gives a client too little, and never too much.
 enum class Rights : std::uint8_t { authority, gateway, air, device_host, reader, commander };
 
 std::string_view name(Rights rights);
 
 /// A certificate's subject: the name is its CN, the rights are its OU, the address is its serialNumber, and the returns
-/// are its generationQualifier, unless there are none.
+/// are its generationQualifier, unless there are none. A permit's rights are its roles, its loops and flows are its
+/// names, and its end is its description, in seconds since 1970.
 struct Identity {
     std::string name;
     Rights rights = Rights::reader;
     Address address{};          ///< Of a gateway.
     std::uint32_t returns = 0;  ///< How often a gateway has been put back on the lists; an authority's generation.
+    Permit stated;              ///< A reader's.
 
-    [[nodiscard]] bool may_command() const { return rights == Rights::commander; }
+    [[nodiscard]] bool is_client() const { return rights == Rights::reader || rights == Rights::commander; }
+    [[nodiscard]] Permit permit() const { return rights == Rights::commander ? Permit::full() : stated; }
+    [[nodiscard]] bool may_command() const { return permit().may_command; }
     [[nodiscard]] bool is_same_holder(const Identity& other) const {
         return name == other.name && rights == other.rights;
     }

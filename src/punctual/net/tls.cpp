@@ -11,6 +11,7 @@
 #include <list>
 
 #include "punctual/net/acceptor.hpp"
+#include "punctual/net/address_ranges.hpp"
 #include "punctual/net/host_addresses.hpp"
 #include "punctual/net/machine_clock.hpp"
 #include "punctual/net/openssl.hpp"
@@ -122,14 +123,24 @@ void close(Stream& stream) {
     stream.lowest_layer().close(ignored);
 }
 
+/// Call it on the thread on which the handshake has just failed. Empty if the caller has only hung up.
+std::string why_refused(const SSL* session) {
+    if (const long result = SSL_get_verify_result(session); result != X509_V_OK)
+        return X509_verify_cert_error_string(result);
+    const char* reason = ERR_reason_error_string(ERR_peek_error());
+    return reason == nullptr || ERR_GET_REASON(ERR_peek_error()) == SSL_R_UNEXPECTED_EOF_WHILE_READING ? "" : reason;
+}
+
 /// A gateway's loop has radios to serve, so it only waits for callers' sockets. Worker threads do the handshakes'
 /// steps.
 class Listener final : public Pending {
 public:
-    Listener(Loop& loop, const Credential& credential, const tcp::endpoint& endpoint, OnTlsAccept on_accept)
+    Listener(Loop& loop, const Credential& credential, const tcp::endpoint& endpoint, OnTlsAccept on_accept,
+             OnTlsRefusal on_refusal)
         : loop_(loop),
           maker_(credential),
           on_accept_(std::move(on_accept)),
+          on_refusal_(std::move(on_refusal)),
           acceptor_(loop, endpoint, [this](tcp::socket socket) { greet(std::move(socket)); }) {}
 
 private:
@@ -139,6 +150,8 @@ private:
         Session session;
         Credential shown;
         int outcome = SSL_ERROR_WANT_READ;  ///< Of the last step.
+        std::string address;
+        std::string refusal;
         bool is_in_turn = false;
         bool awaits_turn = false;
     };
@@ -150,6 +163,7 @@ private:
         std::error_code ignored;  // A socket that has closed fails at its first read.
         socket.non_blocking(true, ignored);
         const auto caller = std::make_shared<Caller>(Caller{std::move(socket), maker_.make(), maker_.credential()});
+        caller->address = peer_address(caller->socket.native_handle());
         require_openssl(SSL_set_fd(caller->session.get(), caller->socket.native_handle()) == 1, "taking a call");
         await_socket(callers_.emplace_back(caller), tcp::socket::wait_read);
     }
@@ -180,7 +194,9 @@ private:
             [weak] {
                 const CallerPtr kept = weak.lock();
                 ERR_clear_error();
-                if (kept) kept->outcome = SSL_get_error(kept->session.get(), SSL_accept(kept->session.get()));
+                if (!kept) return;
+                kept->outcome = SSL_get_error(kept->session.get(), SSL_accept(kept->session.get()));
+                if (kept->outcome == SSL_ERROR_SSL) kept->refusal = why_refused(kept->session.get());
             },
             [this, weak, had_turn = caller->is_in_turn, alive = std::weak_ptr(alive_)] {
                 if (alive.expired()) return;
@@ -199,6 +215,7 @@ private:
             return go_on(caller);
         }
         callers_.remove(caller);
+        if (on_refusal_ && !caller->refusal.empty()) on_refusal_(caller->address, caller->refusal);
         if (caller->outcome != SSL_ERROR_NONE) return;
         const auto stream = std::make_shared<Stream>(std::move(caller->socket), caller->session.release());
         std::unique_ptr<Link> link = tls_link(stream, caller->shown);
@@ -208,6 +225,7 @@ private:
     Loop& loop_;
     SessionMaker maker_;
     OnTlsAccept on_accept_;
+    OnTlsRefusal on_refusal_;
     std::list<CallerPtr> callers_;  ///< Those whose handshakes have yet to end, oldest first.
     bool turn_is_taken_ = false;
     std::shared_ptr<bool> alive_ = std::make_shared<bool>();
@@ -348,10 +366,10 @@ private:
 }  // namespace
 
 std::unique_ptr<Pending> listen_tls(Loop& loop, const Credential& credential, const Endpoint& endpoint,
-                                    OnTlsAccept on_accept) {
+                                    OnTlsAccept on_accept, OnTlsRefusal on_refusal) {
     try {
         return std::make_unique<Listener>(loop, credential, HostAddresses::ask_name_server(endpoint).front(),
-                                          std::move(on_accept));
+                                          std::move(on_accept), std::move(on_refusal));
     } catch (const std::system_error& error) {
         throw std::runtime_error(fmt::format("cannot listen on {}: {}", to_string(endpoint), error.code().message()));
     }

@@ -14,6 +14,8 @@ namespace punctual::net {
 class HostAddresses;
 
 using OnTlsAccept = std::function<void(std::unique_ptr<Link> link)>;
+/// Gets a caller's IP address, and why TLS would not have it.
+using OnTlsRefusal = std::function<void(const std::string& address, const std::string& why)>;
 
 /// When a listener does its part of a handshake, which takes a worker thread about 5 ms. After a restart all clients
 /// call at once, and those that only read must not keep the controllers and the other gateways waiting.
@@ -25,7 +27,7 @@ enum class Handshake : std::uint8_t {
 /// `on_accept` decides what the peer's rights allow, and refuses it by dropping the link.
 /// Throws std::runtime_error if it can't listen there.
 std::unique_ptr<Pending> listen_tls(Loop& loop, const Credential& credential, const Endpoint& endpoint,
-                                    OnTlsAccept on_accept);
+                                    OnTlsAccept on_accept, OnTlsRefusal on_refusal = {});
 
 /// Connects only to a peer that proves to have the name and rights of `expected`. Another that answers accepts no link.
 Connector tls_connector(Loop& loop, const Credential& credential, const Endpoint& endpoint, const Identity& expected,

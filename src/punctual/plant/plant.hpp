@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "punctual/core/directory.hpp"
+#include "punctual/core/list_words.hpp"
 #include "punctual/plant/load_limits.hpp"
 #include "punctual/radio/radio.hpp"
 #include "punctual/values/kept_units.hpp"
@@ -20,10 +21,6 @@ class BadInput : public std::runtime_error {
 public:
     using std::runtime_error::runtime_error;
 };
-
-/// As the files spell them, in the order of Role and of Direction.
-inline constexpr std::array<std::string_view, 4> role_names{"gateway", "sensor", "actuator", "repeater"};
-inline constexpr std::array<std::string_view, 2> direction_names{"up", "down"};
 
 /// `[radio]` in plant.toml.
 struct RadioSettings {

@@ -12,7 +12,7 @@ DriftingClock clock_of(const World& world, const std::string& name) {
 
 Peer identity_of(const ControllerConfig& config) {
     const bool commands = config.role != ControllerRole::observer;
-    return {.name = config.name, .may_read = true, .may_command = commands};
+    return {.name = config.name, .may_read = true, .permit = commands ? Permit::full() : Permit{}};
 }
 
 }  // namespace

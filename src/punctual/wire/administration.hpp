@@ -67,7 +67,14 @@ struct ListsSaved {
     }
 };
 
-using FromAdministrator = std::variant<ListsRequest, Revoked, DirectoryUpdate, Renewal>;
+/// For the audit trail: a client has been given a credential.
+struct Issued {
+    std::string client;
+    std::string rights;
+    static auto fields(auto& self) { return std::tie(self.client, self.rights); }
+};
+
+using FromAdministrator = std::variant<ListsRequest, Revoked, DirectoryUpdate, Renewal, Issued>;
 using ToAdministrator = std::variant<Lists, ListsSaved, RenewalState>;
 
 }  // namespace punctual::wire

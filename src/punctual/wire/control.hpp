@@ -121,12 +121,18 @@ struct Command {
     Payload payload;
     Instant expires;
     Handling handling;
+    std::string caller;  ///< For whom a bridge sends it. Empty for a client's own.
     static auto fields(auto& self) {
         return std::tie(self.flow, self.serial, self.payload, self.expires, self.handling.promised,
                         self.handling.in_doubt, self.handling.urgent, self.handling.answers, self.payload.label,
-                        self.handling.cut_off);
+                        self.handling.cut_off, self.caller);
     }
 };
+
+/// How history names the issuer of a command, as in "modbus for 10.0.0.7".
+inline std::string issuer_name(const std::string& client, const std::string& caller) {
+    return caller.empty() ? client : client + " for " + caller;
+}
 
 /// How flows stand: all of them when a link comes up, and then those that change.
 struct Grants {
@@ -290,8 +296,9 @@ struct Custody {
 /// No application is given the next two kinds. A `dropped` row says that a controller gave up rows of the kind `code`
 /// from its span of time. A `carried` row is a gateway's word for a command whose issuer may have left no row.
 /// A `fail_safe` row is a valve's own report of such an action: see fail_safe_rows.hpp.
+/// An `audit` row is an entry of the audit trail: see audit_rows.hpp.
 /// A gateway stores and serves the rows of a later release's kinds like any others.
-enum class RowKind : std::uint8_t { arrival, status, command, gateway, dropped, carried, fail_safe };
+enum class RowKind : std::uint8_t { arrival, status, command, gateway, dropped, carried, fail_safe, audit };
 
 /// One line of a flow's history. Flow, kind and serial name it, and it never changes.
 struct HistoryRow {
@@ -386,9 +393,16 @@ struct DirectoryUpdate {
     static auto fields(auto& self) { return std::tie(self.directory, self.made_from); }
 };
 
+/// For the audit trail: the client has itself refused its user or a caller something, and so never asked for it.
+struct OwnRefusal {
+    std::uint64_t number = 0;  ///< The same at every gateway, and new for each refusal.
+    std::string detail;
+    static auto fields(auto& self) { return std::tie(self.number, self.detail); }
+};
+
 using ToGateway = std::variant<Hello, ClockBeat, Command, Claims, Checkpoints, Notes, HistoryRequest, DirectoryUpdate,
                                Grants, Statuses, CheckpointsKept, CheckpointsWithheld, CheckpointsWanted, LinksWanted,
-                               LastArrivalsWanted, StatusesWanted, Interests>;
+                               LastArrivalsWanted, StatusesWanted, Interests, OwnRefusal>;
 using ToController = std::variant<Pulse, Evidence, Claims, Checkpoints, NotesKept, HistoryReply, DirectoryUpdate,
                                   StillSearching, Statuses, CheckpointsKept, Custody, CheckpointsOffered, Owners,
                                   LastReceipts, LinkPage, Fences, LastArrivals, GatewayStates, FailSafes>;

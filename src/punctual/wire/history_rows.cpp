@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <sstream>
 
+#include "punctual/wire/audit_rows.hpp"
+
 namespace punctual::wire {
 namespace {
 
@@ -43,6 +45,7 @@ bool is_copy(const HistoryRow& first, const HistoryRow& second) {
     // Labels are not compared. Old stores have copies of a row that earlier gateways labelled at different times.
     if (first.kind != second.kind || first.payload != second.payload) return false;
     if (first.kind == RowKind::fail_safe) return true;
+    if (first.kind == RowKind::audit) return tell_the_same(first, second);
     if (first.kind != RowKind::arrival) {
         return std::tie(first.at, first.uncertainty, first.code, first.text) ==
                std::tie(second.at, second.uncertainty, second.code, second.text);
@@ -75,6 +78,7 @@ void add_once(HistoryRows& rows, HistoryRow row) {
             if (((copy->code | row.code) & after_clock_step) != 0) take_dates(*copy, row);
             copy->code |= row.code;
         }
+        if (row.kind == RowKind::audit && row.at >= copy->at) return;
         // That copy was stored before the upgrade, and the units may have changed since.
         if (row.kind != RowKind::arrival && row.payload.label.meaning == Meaning::unstated) *copy = std::move(row);
         return;

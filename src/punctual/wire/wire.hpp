@@ -7,6 +7,7 @@
 
 #include "punctual/core/bytes.hpp"
 #include "punctual/core/ids.hpp"
+#include "punctual/core/permit.hpp"
 #include "punctual/core/time.hpp"
 
 // The boundary between a gateway or controller and the wired network.
@@ -28,8 +29,8 @@ inline constexpr std::size_t max_link_backlog_bytes = std::size_t{32} << 20;
 struct Peer {
     std::optional<Address> gateway;  ///< Absent for a client.
     std::string name;
-    bool may_read = false;       ///< A client's right to readings, status and history.
-    bool may_command = false;    ///< A client's right to command valves, change the lists, and write history.
+    bool may_read = false;  ///< A client's right to readings, status and history.
+    Permit permit;
     bool administrator = false;  ///< It holds the plant's authority, and speaks wire/administration.hpp.
     /// It is served without a quorum's word that it has not been revoked. No certificate gives this: it lets a test
     /// bench ask a gateway that is alone.

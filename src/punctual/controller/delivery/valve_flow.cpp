@@ -44,8 +44,9 @@ bool comes_of_misses(Cause cause) {
 
 }  // namespace
 
-void ValveFlow::send(CommandId id, const Payload& payload, Instant issued, bool is_unsound) {
-    const Sent command{.id = id, .payload = payload, .issued = issued, .promised = admission().promised(issued)};
+void ValveFlow::send(CommandId id, const Payload& payload, Instant issued, bool is_unsound, const std::string& caller) {
+    const Sent command{
+        .id = id, .payload = payload, .issued = issued, .promised = admission().promised(issued), .caller = caller};
     last_issued_ = issued;
     accounts_.on_offered();
     if (is_unsound) {
@@ -147,7 +148,8 @@ bool ValveFlow::hand_over(Sent& sent) {
                                                                    sent.serial,
                                                                    sent.payload,
                                                                    route->gateway->clock.earliest_there(expires),
-                                                                   {served, in_doubt(sent), urgent, answers, cut_off}});
+                                                                   {served, in_doubt(sent), urgent, answers, cut_off},
+                                                                   sent.caller});
         sent.way = {route->gateway->gateway, route->gateway->link};
     }
     return true;
@@ -630,7 +632,7 @@ void ValveFlow::end(Sent& command, CommandOutcome outcome, std::string_view why)
                         .at = around().time_of_day(command.issued),
                         .payload = command.payload,
                         .code = number(outcome),
-                        .text = around().config.name});
+                        .text = wire::issuer_name(around().config.name, command.caller)});
     report(command, outcome, why);
 }
 

@@ -20,7 +20,7 @@ public:
     ValveFlow(Surroundings& around, const FlowSpec& spec) : Flow(around, spec), charge_(around, spec.id) {}
 
     /// One that `is_unsound` is not sent, and counts as a miss.
-    void send(CommandId id, const Payload& payload, Instant issued, bool is_unsound);
+    void send(CommandId id, const Payload& payload, Instant issued, bool is_unsound, const std::string& caller);
     void take_over() { charge_.insist(); }
     /// See `Controller::wind_up`.
     void wind_up();
@@ -62,6 +62,7 @@ private:
         std::optional<CommandOutcome> outcome;
         Duration delay{};                               ///< An estimate: a receipt's age is rounded at every hop.
         std::optional<std::pair<Address, LinkId>> way;  ///< The gateway that it was last given to, and by which link.
+        std::string caller;
     };
 
     void settle(Lookout& lookout) override;

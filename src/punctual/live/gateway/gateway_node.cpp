@@ -112,7 +112,8 @@ GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const
                 .is_drill = credential_.is_drill,
                 .folder = marked_.folder,
                 .clock_ppm = host::drift_allowance_ppm(setup.hardware.clock_ppm),
-                .retention = settings.retention},
+                .retention = settings.retention,
+                .on_audit = std::bind_front(&GatewayNode::log_audit, this)},
                {{setup.gateway.address, setup.hardware, host::random_value<std::uint64_t>()}, setup.plant_key},
                {radios_.radios(), boot_counter_, wire_, store_, jobs_, *this, *this}) {
     gateway_.revoke(clock.now(), marked_.names);
@@ -143,8 +144,11 @@ Gateway::Resumption GatewayNode::begin(bool takes_over) {
     read_revocations();
     peers_.start(take_dialled(folder_ / dialled_file));
     peers_.follow(gateway_.directory());
-    listener_ = net::listen_tls(waker_.loop(), credential_, endpoint_,
-                                [this](std::unique_ptr<net::Link> link) { admit(std::move(link)); });
+    listener_ = net::listen_tls(
+        waker_.loop(), credential_, endpoint_, [this](std::unique_ptr<net::Link> link) { admit(std::move(link)); },
+        [this](const std::string& address, const std::string& why) {
+            record_refusal("unknown", fmt::format("a call from {}: {}", address, why));
+        });
     waker_.settle();
     return resumption;
 }
@@ -366,15 +370,28 @@ void GatewayNode::post(SqliteStore::Answer answer) {
 
 void GatewayNode::admit(std::unique_ptr<net::Link> link) {
     const net::Identity peer = link->peer().value();
-    if (peer.rights != net::Rights::gateway || may_be_a_gateway(gateway_.directory(), peer.address, peer.returns)) {
-        wire_.accept(std::move(link));
-    } else if (turned_away_.insert(peer.name).second) {
+    if (peer.rights == net::Rights::air || peer.rights == net::Rights::device_host)
+        return record_refusal(peer.name, "turned away: its certificate is for the air");
+    if (peer.rights != net::Rights::gateway || may_be_a_gateway(gateway_.directory(), peer.address, peer.returns))
+        return wire_.accept(std::move(link));
+    record_refusal(peer.name, "turned away: this gateway has been removed");
+    if (turned_away_.insert(peer.name).second) {
         say(
             fmt::format("it turns {} away, which its lists have as removed. If that has been put back since, copy its "
                         "files from the "
                         "state folder again",
                         peer.name));
     }
+}
+
+void GatewayNode::record_refusal(const std::string& who, const std::string& detail) {
+    waker_.enter([&](Instant now) { gateway_.record(now, wire::AuditEvent::refusal, who, detail); });
+}
+
+void GatewayNode::log_audit(const wire::AuditEntry& entry) {
+    // Under `run`, every gateway would say of every valve that its controller has started.
+    if (entry.event == wire::AuditEvent::charge && supervisor_.has_supervisor()) return;
+    say(fmt::format("audit: {} {}, {}: {}", to_the_second(entry.at), name(entry.event), entry.who, entry.detail));
 }
 
 void GatewayNode::say(const std::string& text) { supervisor_.tell(Notice{fmt::format("{}: {}", name_, text)}); }

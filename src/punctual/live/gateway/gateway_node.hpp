@@ -63,6 +63,8 @@ private:
     void read_limit();
     void report_disk();
     void admit(std::unique_ptr<net::Link> link);
+    void record_refusal(const std::string& who, const std::string& detail);
+    void log_audit(const wire::AuditEntry& entry);
 
     Path folder_;
     std::string name_;

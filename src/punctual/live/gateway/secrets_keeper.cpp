@@ -23,8 +23,7 @@ SecretsKeeper::SecretsKeeper(Path folder, const Key& founding, std::shared_ptr<n
 const wire::FolderSecrets& SecretsKeeper::read(const std::vector<std::string>& revoked, const Directory& lists) {
     const auto is_revoked = [&](const net::Identity& holder) {
         if (holder.rights == net::Rights::gateway) return holder.returns < departures_of(lists, holder.address);
-        const bool is_client = holder.rights == net::Rights::reader || holder.may_command();
-        return is_client && std::ranges::count(revoked, revoked_name(holder.name)) > 0;
+        return holder.is_client() && std::ranges::count(revoked, revoked_name(holder.name)) > 0;
     };
     if (writing_.valid() && writing_.wait_for(0s) == std::future_status::ready) failure_ = writing_.get();
     secrets_.warning = failure_.empty() ? credential_->warning(is_revoked) : failure_;

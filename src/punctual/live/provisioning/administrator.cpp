@@ -1,9 +1,13 @@
 #include "punctual/live/provisioning/administrator.hpp"
 
 #include <fmt/format.h>
+#include <pwd.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <array>
 
+#include "punctual/core/names.hpp"
 #include "punctual/core/overloaded.hpp"
 #include "punctual/gateway/directory_keeper.hpp"
 #include "punctual/live/provisioning/key_files.hpp"
@@ -20,13 +24,25 @@ constexpr Duration short_patience = 2s;
 /// The same for gateways that it needs and has links to. Sixty starved ones have taken tens of seconds over a change.
 constexpr Duration long_patience = 30s;
 
+/// For the audit trail, such as "administrator alice@eng-1". Whoever has the authority could give any name.
+std::string administrators_name() {
+    constexpr std::size_t most_bytes = 64;
+    std::array<char, most_bytes> host{};
+    gethostname(host.data(), host.size() - 1);
+    const passwd* user = getpwuid(getuid());  // NOLINT(concurrency-mt-unsafe): no other thread asks for users.
+    const std::string name =
+        fmt::format("administrator {}@{}", user != nullptr ? user->pw_name : std::to_string(getuid()), host.data())
+            .substr(0, most_bytes);
+    return flaw_in_text(name).empty() ? name : "administrator";
+}
+
 }  // namespace
 
 client::Access access_with_authority(const StateFolder& state) {
     const Path file = state.root / client::addresses_file;
     // Any client that the folder has may have been revoked since it was backed up. This one is never written down.
     net::Credential credential =
-        net::issue({net::read_file(state.authority())}, {"administrator", net::Rights::authority});
+        net::issue({net::read_file(state.authority())}, {administrators_name(), net::Rights::authority});
     credential.is_drill = is_drill(state);
     return {exists(file) ? client::read_addresses(file) : client::Addresses{}, std::move(credential)};
 }
@@ -80,6 +96,18 @@ Confirmations Administrator::revoke(const std::set<std::string>& names, const Vo
     if (const std::string why = doubt(); !why.empty()) throw BadInput(why);
     return write(wire::Revoked{{names.begin(), names.end()}}, members,
                  [&](const std::string& gateway) { return std::ranges::includes(saved_[gateway].revoked, names); });
+}
+
+bool Administrator::announce(const wire::Issued& issued) {
+    if (links_.empty()) return false;
+    Buffer message;
+    for (auto& [id, link] : links_) {
+        link.has_read = false;
+        wire_.send(id, encode_message<wire::FromAdministrator>(message, issued));
+    }
+    exchange(
+        wire::ListsRequest{}, [](const Link& link) { return !link.has_read; }, [] { return true; });
+    return !std::exchange(lists_, {}).empty();
 }
 
 Confirmations Administrator::put_in_force(const Directory& directory) {

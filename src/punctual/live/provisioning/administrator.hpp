@@ -35,6 +35,8 @@ public:
     /// What the operator has to do, if every gateway in reach has been left to wait. Otherwise it is empty.
     [[nodiscard]] std::string doubt() const;
     Confirmations revoke(const std::set<std::string>& names, const Voters& members);
+    /// Tells the gateways that `read` has reached. Returns whether any has answered since.
+    bool announce(const wire::Issued& issued);
     /// Throws std::runtime_error if a gateway has put other lists in force meanwhile.
     Confirmations put_in_force(const Directory& directory);
     /// Sends each of these gateways its own request. Returns the answers of those that have a link.

@@ -12,6 +12,7 @@
 #include "punctual/live/provisioning/disk_owner.hpp"
 #include "punctual/live/provisioning/founding.hpp"
 #include "punctual/live/provisioning/plant_numbers.hpp"
+#include "punctual/live/provisioning/provision.hpp"
 #include "punctual/live/provisioning/renewal_record.hpp"
 #include "punctual/live/provisioning/revoked_list.hpp"
 #include "punctual/live/provisioning/started_settings.hpp"
@@ -111,6 +112,16 @@ Running consult_gateways(const StateFolder& state, const Provisioning& next) {
 void learn_revoked(const StateFolder& state) {
     net::Loop loop;
     note_answers(state, Administrator(loop, state).read(known_numbering(state).directory));
+}
+
+Path issue_client(const StateFolder& state, const std::string& name, const Permit& permit) {
+    net::Loop loop;
+    Administrator administrator(loop, state);
+    note_answers(state, administrator.read(known_numbering(state).directory));
+    Path folder = add_client(state, name, permit);
+    if (!administrator.announce({name, to_text(permit)}))
+        host::log_line("No gateway answers, so the audit trail will not show when this credential was issued.");
+    return folder;
 }
 
 Confirmations spread_revoked(const StateFolder& state) {

@@ -32,6 +32,8 @@ Running consult_gateways(const StateFolder& state, const Provisioning& next);
 
 /// Adds the names that the gateways in reach have revoked to the state folder.
 void learn_revoked(const StateFolder& state);
+/// Does that, and then `add_client`, which it has those gateways record. It says on standard error if none has.
+Path issue_client(const StateFolder& state, const std::string& name, const Permit& permit);
 /// Gives the gateways all of the state folder's revoked names. Once a majority has them, it returns only when every
 /// other gateway has them too or has stopped serving readers.
 Confirmations spread_revoked(const StateFolder& state);

@@ -260,7 +260,7 @@ void require_provisioned(const StateFolder& state) {
     throw BadInput(fmt::format("{} holds no plant's keys: run or provision the plant first", state.root.string()));
 }
 
-Path add_client(const StateFolder& state, const std::string& name, net::Rights rights) {
+Path add_client(const StateFolder& state, const std::string& name, const Permit& permit) {
     require_provisioned(state);
     check_client_name(name);
     Path folder = state.client(name);
@@ -269,15 +269,19 @@ Path add_client(const StateFolder& state, const std::string& name, net::Rights r
     }
     if (const auto other = find_client(state, name))
         throw BadInput(fmt::format("client {} exists already, in {}", shown(name), other->string()));
-    write_access(state, folder, {name, rights});
+    write_access(state, folder,
+                 permit == Permit::full() ? net::Identity{name, net::Rights::commander}
+                                          : net::Identity{.name = name, .stated = permit});
     return folder;
 }
 
-bool revoke_client(const StateFolder& state, const std::string& name) {
+bool revoke_client(const StateFolder& state, const std::string& name, const std::function<void()>& tell) {
     require_provisioned(state);
     check_client_name(name);
     auto names = revoked_clients(state);
     names.insert(revoked_name(name));
+    add_revoked(state.root / revoked_file, names);
+    if (tell) tell();
     write_revoked(state, names);
     return find_client(state, name).has_value();
 }

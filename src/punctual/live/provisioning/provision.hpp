@@ -22,10 +22,11 @@ bool write_load_limits(const StateFolder& state, const Plant& plant);
 void require_provisioned(const StateFolder& state);
 
 /// Writes a new client's folder within the state, and returns it. Throws BadInput if the name is or was in use.
-Path add_client(const StateFolder& state, const std::string& name, net::Rights rights);
+Path add_client(const StateFolder& state, const std::string& name, const Permit& permit);
 
 /// Puts the client on every gateway's list of those to turn away. Returns whether the state has its folder, which may
-/// have been moved, or be newer than a backup.
-bool revoke_client(const StateFolder& state, const std::string& name);
+/// have been moved, or be newer than a backup. `tell` is called once the state's own list has the name: a gateway that
+/// found it in its folder first could not record who has revoked it.
+bool revoke_client(const StateFolder& state, const std::string& name, const std::function<void()>& tell = {});
 
 }  // namespace punctual::live

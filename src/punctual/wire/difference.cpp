@@ -1,14 +1,14 @@
-#include "punctual/plant/difference.hpp"
+#include "punctual/wire/difference.hpp"
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 #include <set>
 
 #include "punctual/core/fillings.hpp"
 #include "punctual/core/flow_labels.hpp"
-
-#include "punctual/plant/plant.hpp"
+#include "punctual/core/list_words.hpp"
 #include "punctual/values/payload_format.hpp"
 
 namespace punctual {
@@ -30,11 +30,27 @@ Rows device_rows(const Directory& directory) {
     return rows;
 }
 
-Rows flow_rows(const Directory& directory, const Rows& devices) {
+using Formats = std::map<FlowId, PayloadFormat>;
+
+/// Gateways compare lists between two readings, so a flow that has not changed is not put into words.
+std::set<FlowId> unchanged_flows(const Directory& before, const Formats& old_formats, const Directory& after,
+                                 const Formats& formats) {
+    std::map<FlowId, const FlowEntry*> old;
+    for (const FlowEntry& flow : before.flows) old[flow.spec.id] = &flow;
+    std::set<FlowId> unchanged;
+    for (const FlowEntry& flow : after.flows) {
+        const FlowId id = flow.spec.id;
+        if (old.contains(id) && *old[id] == flow && old_formats.at(id) == formats.at(id)) unchanged.insert(id);
+    }
+    return unchanged;
+}
+
+Rows flow_rows(const Directory& directory, const Formats& formats, const Rows& devices,
+               const std::set<FlowId>& left_out) {
     Rows rows;
-    const auto formats = formats_of(directory);
     const auto or_none = [](const std::string& text) { return text.empty() ? std::string(none) : text; };
     for (const auto& [name, loop, spec] : directory.flows) {
+        if (left_out.contains(spec.id)) continue;
         const PayloadFormat& format = formats.at(spec.id);
         const auto& [flow, variables, description, watchdog, fail_safe] = format.instrument();
         rows[number(spec.id)] = {{"flow", name},
@@ -92,7 +108,14 @@ std::vector<Difference> differences(const Directory& before, const Directory& af
     const Rows devices_after = device_rows(after);
     std::vector<Difference> found;
     compare(devices_before, devices_after, true, found);
-    compare(flow_rows(before, devices_before), flow_rows(after, devices_after), false, found);
+    const Formats old_formats = formats_of(before);
+    const Formats formats = formats_of(after);
+    // A flow's row names its device, whose letter case may have changed.
+    const std::set<FlowId> unchanged = std::ranges::count(found, Difference::Kind::changed, &Difference::kind) == 0
+                                           ? unchanged_flows(before, old_formats, after, formats)
+                                           : std::set<FlowId>{};
+    compare(flow_rows(before, old_formats, devices_before, unchanged),
+            flow_rows(after, formats, devices_after, unchanged), false, found);
     const FlowLabels old_labels(before);
     const FlowLabels labels(after);
     std::map<FlowId, std::size_t> old_sizes;
