@@ -102,7 +102,7 @@ TEST_F(Links, KeepTheirOrderThroughThreadsWhoseRingsOverflow) {
     echo->start(
         {[&](ByteView message) { echo->send(message); }, [&](const std::string& /*reason*/) { echo_closed = true; }});
     const Ticker polling(loop, 20ms, [&] { threads.poll(); });
-    const auto messages = random_messages(10'000, LinkThreads::most_bytes);
+    const auto messages = random_messages(10'000, 600);
     near->start(inbox.handlers());
     for (const Message& message : messages) near->send(view(message));
     ASSERT_TRUE(loop.run_until([&] { return inbox.messages.size() == messages.size(); }, patience));

@@ -1,11 +1,11 @@
 #include "punctual/net/link_threads.hpp"
 
+#include <boost/container/small_vector.hpp>
 #include <boost/lockfree/spsc_queue.hpp>
 #include <deque>
 #include <thread>
 #include <unordered_map>
 
-#include "punctual/core/check.hpp"
 #include "punctual/net/local_socket.hpp"
 
 namespace punctual::net {
@@ -16,7 +16,8 @@ struct Parcel {
     Kind kind = Kind::message;
     int socket = -1;
     std::uint64_t link = 0;
-    Bytes<LinkThreads::most_bytes> bytes;
+    /// Any frame fits without the heap, but a table of windows may not.
+    boost::container::small_vector<std::uint8_t, 216> bytes;
 };
 
 /// From one thread to one other. When the ring is full, the producer keeps the rest, so that neither ever waits.
@@ -72,8 +73,7 @@ private:
             inward.push({.kind = Parcel::Kind::close, .link = id});
             links_.erase(id);
         };
-        const auto pass_on = [this, id, close](ByteView message) {
-            if (message.size() > most_bytes) return close("");
+        const auto pass_on = [this, id](ByteView message) {
             inward.push({.link = id, .bytes = {message.begin(), message.end()}});
         };
         (links_[id] = local_link(loop_, std::move(socket)))->start({pass_on, close});
@@ -101,7 +101,6 @@ public:
     }
 
     void send(ByteView message) override {
-        check(message.size() <= most_bytes, "a message is too long for a threaded link");
         worker_.outward.push({.link = id_, .bytes = {message.begin(), message.end()}});
     }
 

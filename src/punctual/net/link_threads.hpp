@@ -9,11 +9,8 @@ namespace punctual::net {
 
 /// Does the system calls of many local links on threads of its own, for an owner that has no time for them.
 /// Nobody sleeps, since waking a thread takes longer than the call that it would make: each thread uses a whole core.
-/// A link whose other end sends more than `most_bytes` in one message is closed.
 class LinkThreads {
 public:
-    static constexpr std::size_t most_bytes = 232;
-
     explicit LinkThreads(std::size_t count);
     ~LinkThreads();
 
