@@ -36,8 +36,8 @@ constexpr std::size_t least_credit = 4;
 constexpr std::size_t most_credit = 16;
 /// Of a bypass's best channel. Parcels contend on any channel, and over a weaker link they only hold up the others.
 constexpr double bypass_margin_db = 9;
-/// In a larger plant, a cell's parts would spoil too many slots if they all contended.
-constexpr std::size_t most_devices_to_contend = 200;
+/// In hops that have slots.
+constexpr std::size_t contended_hop = 2;
 constexpr int traffic_memory_cycles = 8;
 constexpr std::size_t most_backlog_for_a_radio = 8;
 
@@ -64,17 +64,38 @@ bool Courier::has_hop_key(Address device) const {
            });
 }
 
+/// A cell that has done without its gateway hangs on a long and overloaded trunk. So that gateway, which has nothing
+/// else to do, delivers too, from the other end. It contends along the edition's links until it meets slots that lead
+/// on.
+std::vector<Address> Courier::way_from_idle_gateway(Instant now, Address device, Edition edition) const {
+    const auto planned_parent = [&](Address node) {
+        const Part* part = view_.deployment.find(edition, node);
+        return part != nullptr ? part->parent : std::nullopt;
+    };
+    const std::vector<Address> in_slots = view_.way_in_force(now, device);
+    std::vector<Address> best;
+    std::size_t least_cost = SIZE_MAX;
+    for (std::size_t slot_hops = 0; slot_hops < in_slots.size(); ++slot_hops) {
+        std::vector<Address> way = ancestors(slot_hops > 0 ? in_slots[slot_hops - 1] : device, planned_parent);
+        const std::size_t cost = slot_hops + contended_hop * way.size();
+        if (way.empty() || !view_.is_ready(way.back()) || view_.deployment.region_of(way.back()) || cost >= least_cost)
+            continue;
+        least_cost = cost;
+        way.insert(way.begin(), in_slots.begin(), in_slots.begin() + static_cast<std::ptrdiff_t>(slot_hops));
+        best = std::move(way);
+    }
+    return best;
+}
+
 /// The way that is in force has slots. An orphan is reached from its parent in the edition.
 std::vector<Address> Courier::way_to(Instant now, Address device, Edition edition, bool by_bypasses) const {
     const auto planned_parent = [&](Address node) -> std::optional<Address> {
         const Part* part = view_.deployment.find(edition, node);
         return part != nullptr ? part->parent : std::nullopt;
     };
-    // A cell that has done without its gateway often hangs on one weak link. If it is small, its own gateway delivers.
-    if (std::vector<Address> way = ancestors(device, planned_parent);
-        !way.empty() && view_.is_ready(way.back()) && !view_.deployment.region_of(way.back()) &&
-        view_.lists.devices.size() <= most_devices_to_contend && way.size() < view_.way_in_force(now, device).size())
-        return way;
+    if (!view_.deployment.region_of(view_.self)) {
+        if (std::vector<Address> way = way_from_idle_gateway(now, device, edition); starts_here(way)) return way;
+    }
     return ancestors(device, [&](Address node) -> std::optional<Address> {
         if (const auto bypass = bypasses_.find(node); by_bypasses && bypass != bypasses_.end()) return bypass->second;
         const std::vector<Address> way = view_.way_in_force(now, node);
@@ -113,7 +134,10 @@ void Courier::list_deliveries(Instant now) {
             if (part == nullptr || is_delivered(*part, need)) continue;
             const std::vector<Address> way = way_to(now, device, region.planned, false);
             if (!starts_here(way)) continue;
-            const Delivery fresh{now, region.planned, !relays.contains(device), way.size(), device, part->version};
+            const bool is_shared = need == urgent && view_.deployment.region_of(view_.self) &&
+                                   !way_from_idle_gateway(now, device, region.planned).empty();
+            const Delivery fresh{now,        region.planned, is_shared,    !relays.contains(device),
+                                 way.size(), device,         part->version};
             branches_[first_hop(device, way)].queues.at(need).insert(
                 begun.try_emplace({need, device, part->version}, fresh).first->second);
         }

@@ -31,7 +31,8 @@ private:
     struct Delivery {
         Instant due;
         Edition edition = 0;
-        bool is_leaf = false;  ///< Relays go first, since a plan is of no use to a device before its parent has one.
+        bool is_shared = false;  ///< An idle gateway delivers it too, and may well be done before its turn here.
+        bool is_leaf = false;    ///< Relays go first, since a plan is of no use to a device before its parent has one.
         std::size_t depth = 0;
         Address device{};
         PlanVersion version = 0;
@@ -72,6 +73,8 @@ private:
     [[nodiscard]] bool is_settled(Instant now, Address device) const;
     std::vector<Address> choose_way(Instant now, const Part& part, int tries);
     [[nodiscard]] std::vector<Address> way_to(Instant now, Address device, Edition edition, bool by_bypasses) const;
+    /// Empty if no gateway without a cell has one.
+    [[nodiscard]] std::vector<Address> way_from_idle_gateway(Instant now, Address device, Edition edition) const;
     /// From 0 in light traffic to 1.
     [[nodiscard]] double fullness(Instant now) const;
     [[nodiscard]] bool has_hop_key(Address device) const;
