@@ -38,7 +38,8 @@ public:
         }
     }
 
-    /// Asks history for some flows of each gateway, and counts the readings that were handed over and are not there.
+    /// Asks history for some flows of each gateway, and counts the readings that were handed over and that an answer
+    /// lacks without saying so.
     void ask_history() {
         for (std::size_t flow = 333; flow < flows_per_area; flow += flow < 347 ? 1 : 500) {
             const auto id = static_cast<FlowId>(flow);
@@ -50,7 +51,7 @@ public:
                 }
                 for (Serial serial = serial_block; serial < sensors_[number(id)].first_from(end_); ++serial) {
                     asked_ += got_.has(id, serial) ? 1 : 0;
-                    absent_ += got_.has(id, serial) && !found.has(id, serial) ? 1 : 0;
+                    absent_ += history.incomplete.empty() && got_.has(id, serial) && !found.has(id, serial) ? 1 : 0;
                 }
                 if (!history.incomplete.empty()) doubt_ = history.incomplete;
                 --questions_;

@@ -50,7 +50,7 @@ def run_host(program: Path, folder: Path, host: str, zero: float, data: Path, ou
             running["historian"].wait()
             for name in gateways:
                 running[name].terminate()
-        failed = [name for name, process in running.items() if process.wait() != 0]
+        failed = [f"{name} ({process.returncode})" for name, process in running.items() if process.wait() != 0]
     finally:
         for process in running.values():
             process.kill()

@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
 #include "punctual/cli/command.hpp"
-#include "punctual/cli/live_options.hpp"
+#include "punctual/cli/complex_credential.hpp"
 #include "punctual/cli/time_text.hpp"
 #include "punctual/gateway/revocations.hpp"
 #include "punctual/live/provisioning/certificates_end.hpp"
@@ -49,7 +49,9 @@ UtcTime end_at(const std::string& text) {
 class CredentialCommand final : public Command {
 public:
     void declare(Arguments& arguments) override {
-        plant_.declare(arguments, "NAME", "The client's name, which the history keeps with its commands");
+        plant_.declare(arguments, "NAME",
+                       "The client's name, which the history keeps with its commands. For a complex, then the areas in "
+                       "which its rights hold. Default: all");
         arguments.flag("--command", permit_.may_command, "Let it command valves that no other controller has");
         arguments.flag("--take-over", permit_.may_take_over, "Let it command, and take valves from other controllers");
         arguments.flag("--configure", permit_.may_configure, "Let it change the lists of devices and flows");
@@ -65,15 +67,31 @@ public:
 
     ExitStatus run() override {
         const auto words = plant_.words();
-        if (words.size() != (list_ ? 0 : 1))
+        const bool names_areas = words.size() > 1 && !list_ && !revoke_ && plant_.complex();
+        if (words.size() != (list_ ? 0 : 1) && !names_areas)
             throw BadInput("give one name or --list: punctual credential [PLANT] NAME");
         if ((revoke_ || list_) && (permit_ != Permit{} || until_ || (revoke_ && list_)))
             throw BadInput("--revoke and --list take no other option. To change a client's rights, issue another");
-        const live::StateFolder state = plant_.state();
+        if (!plant_.complex()) return run_on(plant_);
+        if (!revoke_ && !list_)
+            return issue_for_complex(plant_, permit_, std::bind_front(&CredentialCommand::checked, this));
+        const std::vector<LiveArea> areas = plant_.areas();
+        is_known_elsewhere_ = revoke_ && has_client(areas, words.front());
+        SideBySide task = on_each(areas, [this](const LiveArea& area) { return run_on(area.plant); });
+        task.on_output = [&](std::size_t area, std::string_view text) {
+            fmt::print("Area {}\n{}", areas[area].name, text);
+        };
+        return task.run();
+    }
+
+private:
+    [[nodiscard]] ExitStatus run_on(const LivePlantOptions& plant) const {
+        const live::StateFolder state = plant.state();
         live::require_provisioned(state);
-        if (revoke_) return revoke(state, words.front());
         if (list_) return list(state);
-        fmt::print("{}\n", live::issue_client(state, words.front(), permit_for(state)).string());
+        const std::string name = plant.words().front();
+        if (revoke_) return revoke(state, name);
+        fmt::print("{}\n", live::issue_client(state, name, checked(permit_, state)).string());
         if (live::life_of_new_certificate(state) <= 0s) {
             fmt::print(stderr,
                        "Its certificate has expired, like all that this state folder knows of. Run `punctual renew "
@@ -82,9 +100,7 @@ public:
         return ExitStatus::ok;
     }
 
-private:
-    [[nodiscard]] Permit permit_for(const live::StateFolder& state) const {
-        Permit permit = permit_;
+    [[nodiscard]] Permit checked(Permit permit, const live::StateFolder& state) const {
         permit.may_command |= permit.may_take_over;
         if (permit.may_configure && !permit.only.empty())
             throw BadInput("--configure can't go with --only: a change of the lists can move any flow into a loop");
@@ -107,7 +123,7 @@ private:
         return ExitStatus::ok;
     }
 
-    static ExitStatus revoke(const live::StateFolder& state, const std::string& name) {
+    [[nodiscard]] ExitStatus revoke(const live::StateFolder& state, const std::string& name) const {
         live::Confirmations gateways;
         const bool known = live::revoke_client(state, name, [&] {
             live::keep_revoked_copy(state);
@@ -133,7 +149,7 @@ private:
             fmt::print("{} has not confirmed it. If it runs cut off, it still obeys a commander that is connected.\n",
                        gateway);
         }
-        if (known) return ExitStatus::ok;
+        if (known || is_known_elsewhere_) return ExitStatus::ok;
         fmt::print(stderr, "But {} has no client of that name: check its spelling.\n", state.clients().string());
         return ExitStatus::broken;
     }
@@ -143,6 +159,7 @@ private:
     std::optional<std::string> until_;
     bool list_ = false;
     bool revoke_ = false;
+    bool is_known_elsewhere_ = false;  ///< Another area of the complex has the client, so its name is no slip.
 };
 
 const Registration<CredentialCommand> credential_command{"credential", "Issue or revoke a client's credential"};

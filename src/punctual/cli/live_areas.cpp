@@ -2,8 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "punctual/client/flow_choice.hpp"
-#include "punctual/core/names.hpp"
+#include "punctual/plant/words.hpp"
 
 namespace punctual::cli {
 namespace {
@@ -19,27 +18,6 @@ struct ListsNow {
     client::ComplexClient complex;
 };
 
-std::vector<std::size_t> areas_with_loop(std::span<const client::AreaLists> lists, std::string_view name) {
-    std::vector<std::size_t> found;
-    const auto is_it = [key = folded(name)](const FlowEntry& flow) { return !key.empty() && folded(flow.loop) == key; };
-    for (std::size_t place = 0; place < lists.size(); ++place) {
-        if (std::ranges::any_of(lists[place].directory->flows, is_it)) found.push_back(place);
-    }
-    return found;
-}
-
-std::vector<std::size_t> areas_of_bare_name(const client::ComplexClient& complex, const std::string& name,
-                                            LivePlantOptions::Use use) {
-    const std::vector<client::AreaLists> lists = complex.lists();
-    if (std::vector<std::size_t> found = areas_with_loop(lists, name);
-        !found.empty() && use == LivePlantOptions::Use::reading)
-        return found;
-    const auto has = [](const Directory& directory, std::string_view bare) {
-        return client::FlowChoice::knows(directory, bare);
-    };
-    return {locate(lists, name, has).first};
-}
-
 }  // namespace
 
 std::vector<LiveArea> chosen_areas(const LivePlantOptions& complex, LivePlantOptions::Use use) {
@@ -53,7 +31,11 @@ std::vector<LiveArea> chosen_areas(const LivePlantOptions& complex, LivePlantOpt
             continue;
         }
         if (!now) now.emplace(areas, use);
-        for (const std::size_t area : areas_of_bare_name(now->complex, word, use)) names[area].push_back(word);
+        const auto found = locate_all(now->complex.lists(), word);
+        if (found.size() > 1 && use == LivePlantOptions::Use::commanding)
+            throw BadInput(
+                fmt::format("several areas have a loop {}: write AREA:NAME for each that is meant", shown(word)));
+        for (const auto& [area, name] : found) names[area].push_back(name);
     }
     if (now && !now->complex.lacking().empty()) {
         const std::string lack = fmt::format("there is no answer from {}, which may have those names too",

@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "punctual/cli/command.hpp"
-#include "punctual/cli/live_options.hpp"
+#include "punctual/cli/live_areas.hpp"
 #include "punctual/cli/shared_options.hpp"
 #include "punctual/client/controller_client.hpp"
 #include "punctual/client/rights.hpp"
@@ -46,6 +46,7 @@ public:
     }
 
     ExitStatus run() override {
+        plant_ = area_of_valve(plant_);
         const auto words = plant_.words();
         if (words.size() < 2 || (hex_ && words.size() > 2))
             throw BadInput("give a flow and a value: punctual send [PLANT] FLOW VALUE...");

@@ -23,6 +23,9 @@ struct AreaLists {
 std::pair<std::size_t, std::string> locate(std::span<const AreaLists> areas, std::string_view name,
                                            const std::function<bool(const Directory&, std::string_view)>& has);
 
+/// The same for a flow, loop or device that is listed now, except that a bare loop is in every area that has it.
+std::vector<std::pair<std::size_t, std::string>> locate_all(std::span<const AreaLists> areas, std::string_view name);
+
 /// See `ComplexClient::find`.
 std::pair<std::size_t, const FlowEntry*> flow_named(std::span<const AreaLists> areas, std::string_view name);
 

@@ -180,14 +180,6 @@ void check_client_name(const std::string& name) {
 }
 
 /// In any letter case. A full disk may have left a folder without a credential.
-std::optional<Path> find_client(const StateFolder& state, const std::string& name) {
-    for (const Path& folder : folders_in(state.clients())) {
-        if (revoked_name(folder.filename()) == revoked_name(name) && fs::exists(folder / client::credential_file))
-            return folder;
-    }
-    return std::nullopt;
-}
-
 }  // namespace
 
 void provision(const StateFolder& state, Plant& plant, const client::Addresses& addresses, Stores stores,
@@ -260,13 +252,25 @@ void require_provisioned(const StateFolder& state) {
     throw BadInput(fmt::format("{} holds no plant's keys: run or provision the plant first", state.root.string()));
 }
 
-Path add_client(const StateFolder& state, const std::string& name, const Permit& permit) {
-    require_provisioned(state);
+std::optional<Path> find_client(const StateFolder& state, const std::string& name) {
+    for (const Path& folder : folders_in(state.clients())) {
+        if (revoked_name(folder.filename()) == revoked_name(name) && fs::exists(folder / client::credential_file))
+            return folder;
+    }
+    return std::nullopt;
+}
+
+void require_usable_name(const StateFolder& state, const std::string& name) {
     check_client_name(name);
-    Path folder = state.client(name);
     if (revoked_clients(state).contains(revoked_name(name))) {
         throw BadInput(fmt::format("client {} was revoked, and its name stays so: choose another", shown(name)));
     }
+}
+
+Path add_client(const StateFolder& state, const std::string& name, const Permit& permit) {
+    require_provisioned(state);
+    require_usable_name(state, name);
+    Path folder = state.client(name);
     if (const auto other = find_client(state, name))
         throw BadInput(fmt::format("client {} exists already, in {}", shown(name), other->string()));
     write_access(state, folder,

@@ -21,6 +21,10 @@ bool write_load_limits(const StateFolder& state, const Plant& plant);
 /// Throws BadInput unless the state folder has a plant's keys.
 void require_provisioned(const StateFolder& state);
 
+/// The folder of the client that has that name, in any letter case.
+std::optional<Path> find_client(const StateFolder& state, const std::string& name);
+/// Throws BadInput if no client may have that name, as after it was revoked.
+void require_usable_name(const StateFolder& state, const std::string& name);
 /// Writes a new client's folder within the state, and returns it. Throws BadInput if the name is or was in use.
 Path add_client(const StateFolder& state, const std::string& name, const Permit& permit);
 

@@ -1,0 +1,112 @@
+#include "punctual/cli/complex_credential.hpp"
+
+#include <fmt/format.h>
+
+#include "punctual/live/provisioning/complex_folder.hpp"
+#include "punctual/live/provisioning/consult.hpp"
+#include "punctual/live/provisioning/plant_numbers.hpp"
+#include "punctual/live/provisioning/provision.hpp"
+#include "punctual/plant/words.hpp"
+
+namespace punctual::cli {
+namespace {
+
+struct AreaGrant {
+    std::string area;
+    live::StateFolder state;
+    Permit permit;
+};
+
+void in_area(const std::string& area, const std::function<void()>& work) try { work(); } catch (const BadInput& error) {
+    throw BadInput(fmt::format("area {}: {}", shown(area), error.what()));
+}
+
+void share_out(const std::vector<std::string>& only, std::vector<AreaGrant>& grants) {
+    std::deque<Directory> directories;
+    std::vector<client::AreaLists> lists;
+    for (AreaGrant& grant : grants) {
+        grant.permit.only.clear();
+        lists.push_back({grant.area, &directories.emplace_back(live::known_numbering(grant.state).directory)});
+    }
+    for (const std::string& name : only) {
+        for (auto& [area, bare] : locate_all(lists, name)) grants[area].permit.only.push_back(std::move(bare));
+    }
+    std::erase_if(grants, [](const AreaGrant& grant) { return grant.permit.only.empty(); });
+}
+
+std::vector<AreaGrant> grants_of(const std::vector<LiveArea>& areas, std::span<const std::string> with_rights,
+                                 const Permit& permit) {
+    const Permit reader{.only = permit.only};
+    if (!with_rights.empty() && permit == reader)
+        throw BadInput("areas after the client's name are where its rights hold: give a right, such as --command");
+    std::vector<AreaGrant> grants;
+    for (const LiveArea& area : areas) {
+        in_area(area.name, [&] {
+            grants.push_back({area.name, area.plant.state(), with_rights.empty() ? permit : reader});
+            live::require_provisioned(grants.back().state);
+        });
+    }
+    for (const std::string& name : with_rights) grants[area_named(names_of_areas(areas), name)].permit = permit;
+    if (!permit.only.empty()) share_out(permit.only, grants);
+    return grants;
+}
+
+/// An end that is given as a span comes out later each time, so the first one stands.
+void require_same_rights(const live::Path& folder, Permit wanted) {
+    const Permit held = net::identity_of(client::read_access(folder).credential).permit();
+    if (held.until && wanted.until) wanted.until = held.until;
+    if (held != wanted)
+        throw BadInput(
+            fmt::format("that client exists already, in {}, with other rights: {}", folder.string(), to_text(held)));
+}
+
+live::Path gather(const LivePlantOptions& options, const std::string& name, const std::vector<AreaGrant>& grants) {
+    const auto named = options.named_state();
+    const live::StateFolder top = named ? live::StateFolder{*named} : live::usual_state_folder(options.plant().value());
+    Complex gathered{options.complex().value().name};
+    for (const AreaGrant& grant : grants) {
+        const live::Path copy = top.client(name) / gathered.areas.emplace_back(Area{grant.area}).name;
+        net::make_private_folder(copy);
+        for (const std::string_view file : {client::addresses_file, client::credential_file})
+            net::write_private_file(copy / file, net::read_file(live::find_client(grant.state, name).value() / file));
+    }
+    live::list_areas(top.client(name), gathered);
+    return top.client(name);
+}
+
+}  // namespace
+
+ExitStatus issue_for_complex(const LivePlantOptions& complex, const Permit& permit, const PermitCheck& check) {
+    const std::vector<std::string> words = complex.words();
+    const std::string& name = words.front();
+    std::vector<AreaGrant> grants = grants_of(complex.areas(), std::span(words).subspan(1), permit);
+    SideBySide task{.work = [&](std::size_t area) {
+        const AreaGrant& grant = grants[area];
+        if (!live::find_client(grant.state, name)) live::issue_client(grant.state, name, grant.permit);
+        return ExitStatus::ok;
+    }};
+    // Nothing is issued unless every area would take it.
+    for (AreaGrant& grant : grants) {
+        in_area(grant.area, [&] {
+            grant.permit = check(grant.permit, grant.state);
+            live::require_usable_name(grant.state, name);
+            if (const auto folder = live::find_client(grant.state, name)) require_same_rights(*folder, grant.permit);
+        });
+        task.areas.push_back(grant.area);
+    }
+    const ExitStatus status = task.run();
+    if (status == ExitStatus::ok) fmt::print("{}\n", gather(complex, name, grants).string());
+    return status;
+}
+
+bool has_client(const std::vector<LiveArea>& areas, const std::string& name) {
+    return std::ranges::any_of(areas, [&](const LiveArea& area) {
+        try {
+            return live::find_client(area.plant.state(), name).has_value();
+        } catch (const BadInput&) {
+            return false;  // That area's own process says why.
+        }
+    });
+}
+
+}  // namespace punctual::cli
