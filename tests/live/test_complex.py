@@ -45,12 +45,13 @@ class Complex(ComplexTest):
         self.run_areas()
         access = self.credential("room", "--command", "south")
         with punctual.connect_complex(access, role="primary") as site:
-            site.subscribe("LT-9.PV", "east:PT-1.PV")
             with self.assertRaisesRegex(PermissionError, "north"):
                 site.valve("north:PV-1.OUT")
             valve = site.valve("LV-9.OUT")
             valve.wait_until_ready(60, promised=True)
-            eventually(lambda: all(site.status(flow).state == "admitted" for flow in ("LT-9.PV", "east:PT-1.PV")))
+            site.subscribe("LT-9.PV", "east:PT-1.PV")
+            sensors = "north:LT-9.PV", "east:PT-1.PV"
+            eventually(lambda: list(site.events(0.5)) and all(site.status(f).state == "admitted" for f in sensors))
             self.close_the_loop(site, valve, 5)
 
             # Frozen gateways keep their links open, as those behind a cut cable do.
@@ -151,7 +152,8 @@ class Complex(ComplexTest):
         self.run_areas()
         self.punctual("credential", self.complex / "south", "room", "--command")
         self.assertIn("with other rights: read, command", self.punctual("credential", self.complex, "room", status=2))
-        self.assertIn('did you mean "south"', self.punctual("credential", self.complex, "room", "--command", "sout", status=2))
+        self.assertIn('did you mean "south"',
+                      self.punctual("credential", self.complex, "room", "--command", "sout", status=2))
         self.assertNotIn("room", self.punctual("credential", self.complex / "north", "--list"))
 
         folder = Path(self.punctual("credential", self.complex, "room", "--command", "south").strip())
