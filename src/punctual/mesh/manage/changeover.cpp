@@ -1,6 +1,7 @@
 #include "punctual/mesh/manage/changeover.hpp"
 
 #include "punctual/mesh/join/timetable.hpp"
+#include "punctual/mesh/manage/next_step.hpp"
 #include "punctual/mesh/manage/plan_codec.hpp"
 #include "punctual/mesh/manage/round.hpp"
 
@@ -23,6 +24,8 @@ constexpr int urgent_patience = 45;
 constexpr int patience = 120;
 /// To start without them would cost more flows than an ordinary change gains.
 constexpr int patience_with_many = 360;
+/// A crowd that lacks its parts at the start must contend for them, which took Marrowind from 0.80 on time to 0.45.
+constexpr int patience_with_a_crowd = 5 * patience_with_many;
 
 /// Devices for each gateway. So few call for their new neighbours' clocks while the notice spreads, and harm no flow.
 constexpr double few_callers = 40;
@@ -113,6 +116,13 @@ Changeover::Progress Changeover::progress_of(Instant now, const Change& change) 
                holding->second.empty_at.time_since_epoch() / Timing(view_.hardware).cycle() <
                    view_.deployment.layout().regions[*place].notice.start_cycle;
     };
+    const auto is_out_of_reach = [&](Address device) {
+        const auto cuts_it_off = [&](Address node) {
+            return view_.health.is_silent(now, node) &&
+                   view_.health.of(device).heard_at < view_.time.mapping.to_local(issued_at(change.edition));
+        };
+        return view_.health.is_silent(now, device) || std::ranges::any_of(view_.way_in_force(now, device), cuts_it_off);
+    };
     const bool goes_back = change.kind == Change::Kind::comeback;
     Progress progress;
     for (const Region& region : change.regions) {
@@ -124,7 +134,7 @@ Changeover::Progress Changeover::progress_of(Instant now, const Change& change) 
         for (const Address device : region.members.devices) {
             const std::vector<Address> way = ancestors(device, parent_of);
             // The plan in force does not serve it either, and this one may be the repair of its death.
-            if (way.empty() && change.kind == Change::Kind::next && view_.silences.contains(now, device)) continue;
+            if (way.empty() && change.kind == Change::Kind::next && is_out_of_reach(device)) continue;
             ++progress.devices;
             if (way.empty()) continue;
             ++progress.holders;
@@ -139,13 +149,15 @@ bool Changeover::is_due(Instant now, const Change& change, const Progress& progr
     const Timing timing(view_.hardware);
     const auto has_stalled = [&](int cycles) { return now >= watch.rose_at + cycles * timing.cycle(); };
     if (watch.nearly_all_at == never) {
-        if (!change.is_urgent || !has_stalled(urgent_patience)) return has_stalled(patience_with_many);
+        if (!has_stalled(change.is_urgent ? urgent_patience : patience_with_many)) return false;
         const auto is_served = [&](Address device) {
-            return view_.has_a_plan(device) && !view_.way_in_force(now, device).empty();
+            return view_.has_a_plan(device) && !view_.health.of(device).complains &&
+                   !view_.way_in_force(now, device).empty();
         };
         std::size_t served = 0;
         for (const Region& region : change.regions) served += std::ranges::count_if(region.members.devices, is_served);
-        return progress.carried >= served || has_stalled(patience_with_many);
+        return progress.carried >= served ||
+               has_stalled(progress.devices <= small_plant ? patience_with_many : patience_with_a_crowd);
     }
     if (change.is_urgent) return true;
     return now >= watch.nearly_all_at + settling_time(change, progress) &&
@@ -166,39 +178,24 @@ Duration Changeover::settling_time(const Change& change, const Progress& progres
     return std::ranges::any_of(layout.regions, is_dead) ? 0s : comeback_wait;
 }
 
-/// Such a plan would cut off the devices that have joined since it was made, or lack routes for new flows.
-bool Changeover::is_overtaken(Instant now, const Change& change, std::size_t devices) const {
+/// Such a plan would lack routes for new flows, or use channels that are jammed. No patch mends either. But other
+/// changes must not keep a revoked device in the mesh.
+bool Changeover::is_overtaken(Instant now, const Change& change) const {
     const Layout& layout = view_.deployment.layout();
     const auto can_run = [&](const Region& region) { return view_.can_run(region); };
-    if (change.kind != Change::Kind::next || layout.regions.empty() || !std::ranges::all_of(layout.regions, can_run))
-        return false;
-    // Other changes must not keep a revoked device in the mesh. A newcomer would be shut out with it.
-    const bool rekeys = change.hop_key != layout.hop_key;
-    // A small one is soon made again, and would bring back links that have been lost since.
-    const bool keeps_regions =
-        std::ranges::all_of(change.regions, [&](const Region& region) { return change.ends(region.name); });
-    const bool is_cheap = keeps_regions && !change.is_urgent && devices_for_a_gateway(change, devices) <= few_callers;
-    const auto has_joined_since = [&](Address device) {
-        // The plan goes round it, perhaps over links that hardly work.
-        if (is_cheap &&
-            view_.silences.has_returned(now, device, view_.time.mapping.to_local(issued_at(change.edition))))
-            return true;
-        const Part* part = view_.deployment.find(device);
-        if (part == nullptr || part->version <= change.edition) return false;
-        const Part* next = view_.deployment.find(change.edition, device);
-        const auto holding = view_.holdings.find(device);
-        const bool has_started_afresh =
-            holding != view_.holdings.end() && holding->second.empty_at > issued_at(change.edition);
-        return next == nullptr || (!rekeys && (is_cheap || (has_started_afresh && next->parent != part->parent)));
+    const auto is_outdated = [&](const Region& region) {
+        const Step step = change.is_urgent ? Step() : next_step(now, view_, region, never);
+        return (step.whole_plan && step.is_jammed) ||
+               region.flows_digest != digest(view_.lists.flows_of(region.members.devices));
     };
-    const auto has_newcomers = [&](const Region& region) {
-        return change.ends(region.name) && std::ranges::any_of(region.members.devices, has_joined_since);
-    };
-    const auto has_other_flows = [&](const Region& region) {
-        return region.flows_digest != digest(view_.lists.flows_of(region.members.devices));
-    };
-    return std::ranges::any_of(layout.regions, has_newcomers) ||
-           (!rekeys && std::ranges::any_of(change.regions, has_other_flows));
+    return change.kind == Change::Kind::next && change.hop_key == layout.hop_key && !layout.regions.empty() &&
+           std::ranges::all_of(layout.regions, can_run) && std::ranges::any_of(change.regions, is_outdated);
+}
+
+void Changeover::on_patch(Instant now, Edition edition) {
+    const auto watch = watches_.find(edition);
+    if (watch != watches_.end() && watch->second.nearly_all_at != never)
+        watch->second = {0, now, watch->second.nearly_all_at};
 }
 
 bool Changeover::awaits_standbys(Instant now, bool is_planning) {
@@ -267,7 +264,7 @@ std::optional<Layout> Changeover::review(Instant now, bool is_planning) {
             watch.nearly_all_at = std::min(watch.nearly_all_at, now);
         // Devices that have restarted don't know which plan to go back to.
         const bool is_forgotten = change.kind == Change::Kind::comeback && watch.nearly_all_at == never;
-        const bool is_dropped = is_forgotten || is_overtaken(now, change, progress.devices);
+        const bool is_dropped = is_forgotten || is_overtaken(now, change);
         // A notice goes by the links of the plan before, so that must be running.
         const bool is_early = std::ranges::any_of(layout.regions, [&](const Region& region) {
             return change.ends(region.name) && view_.cycle_at(now) < region.notice.start_cycle;

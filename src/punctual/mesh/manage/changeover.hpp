@@ -18,6 +18,8 @@ public:
 
     /// The next layout, if a change is due. `is_planning` if more plans are being made.
     std::optional<Layout> review(Instant now, bool is_planning);
+    /// The change is to wait for the new parts too.
+    void on_patch(Instant now, Edition edition);
 
 private:
     struct Progress {
@@ -34,7 +36,7 @@ private:
 
     [[nodiscard]] Progress progress_of(Instant now, const Change& change) const;
     [[nodiscard]] bool is_due(Instant now, const Change& change, const Progress& progress, const Watch& watch) const;
-    [[nodiscard]] bool is_overtaken(Instant now, const Change& change, std::size_t devices) const;
+    [[nodiscard]] bool is_overtaken(Instant now, const Change& change) const;
     [[nodiscard]] Duration settling_time(const Change& change, const Progress& progress) const;
     /// If a gateway has died while the first plan waited, puts that in force and its standby plan with it.
     [[nodiscard]] std::optional<Layout> start_with_standby(Instant now) const;

@@ -35,7 +35,7 @@ bool is_choked(Instant now, const PlantView& view) {
     if (view.deployment.layout().regions.empty()) return false;
     const std::size_t devices = view.lists.devices.size();
     return 2 * view.ready.size() > view.lists.gateways.size() && view.ready.front().address == view.self &&
-           devices <= most_devices && view.silences.complaints() * devices_for_a_complaint > devices &&
+           devices <= most_devices && view.health.complaints() * devices_for_a_complaint > devices &&
            std::ranges::any_of(view.deployment.layout().changes,
                                [&](const Change& change) { return brings_gateways_too_slowly(now, view, change); });
 }

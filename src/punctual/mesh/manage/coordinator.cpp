@@ -113,7 +113,7 @@ void Coordinator::follow_epoch(Instant now) {
     acting_.reset();
     view_.deployment = {};
     view_.holdings.clear();
-    view_.silences = {};
+    view_.health = {};
     view_.survey.end_epoch();
     view_.ready.clear();
     ready_at_.clear();
@@ -304,7 +304,6 @@ void Coordinator::learn(Instant now, const Report& report, bool is_from_a_peer) 
     contents->ends_survey |= is_remembered && view_.survey.take_as_surveyed(report.device, contents->links);
     acting_->false_start.on_report(now, report.device,
                                    is_remembered ? DeviceReport::Purpose::survey : contents->purpose);
-    view_.silences.on_report(now, report.device, *contents);
     acting_->dispatcher.on_report(now, report.device, *contents);
     if (contents->has_challenge())
         merge({.device = report.device, .challenge = contents->challenge, .challenged_at = report.sent_at});

@@ -100,7 +100,7 @@ std::vector<Address> Courier::way_to(Instant now, Address device, Edition editio
         if (const auto bypass = bypasses_.find(node); by_bypasses && bypass != bypasses_.end()) return bypass->second;
         const std::vector<Address> way = view_.way_in_force(now, node);
         const bool is_dead_end =
-            way.empty() || (by_bypasses && way.size() > 1 && view_.silences.contains(now, way.front()));
+            way.empty() || (by_bypasses && way.size() > 1 && view_.health.is_silent(now, way.front()));
         return is_dead_end ? planned_parent(node) : way.front();
     });
 }
@@ -299,7 +299,9 @@ bool Courier::has_credit(Instant now, Branch& branch) const {
 }
 
 void Courier::load(Instant now, Branch& branch, const Part& part, Need need, int tries) {
-    const std::vector<Address> way = choose_way(now, part, tries);
+    // Pieces for a device that is dead would each contend dozens of times.
+    const bool may_contend = (need != standing_by && now < view_.dead_since(part.node)) || tries % 4 == 2;
+    const std::vector<Address> way = choose_way(now, part, may_contend ? tries : 0);
     const std::optional<ParcelKey> key = view_.key_of(part.node);
     SealedAssignment assignment = part.assignment;
     const Layout& layout = view_.deployment.layout();
@@ -312,10 +314,9 @@ void Courier::load(Instant now, Branch& branch, const Part& part, Need need, int
     }
     const Buffer bytes = encode_assignment(assignment);
     // A long route leaves no room for them.
-    const auto openings =
-        2 * way.size() < most_route_hops ? choose_openings(part.node, way) : Few<Opening, most_openings>();
-    const bool keeps_to_slots = need == standing_by && openings.empty() && tries < tries_for_a_doubling;
-    const std::size_t header_hops = Opening::as_hops * openings.size() + (keeps_to_slots ? 1 : 0);
+    const auto openings = may_contend && 2 * way.size() < most_route_hops ? choose_openings(part.node, way)
+                                                                          : Few<Opening, most_openings>();
+    const std::size_t header_hops = Opening::as_hops * openings.size() + (may_contend ? 0 : 1);
     const std::size_t contents = starts_here(way) ? content_room(part.node, way, header_hops) : 0;
     const std::size_t room = PlanPiece::room(contents, bytes.size() <= PlanPiece::room(contents, true));
     if (!key || room == 0 || bytes.size() >> PlanPiece::size_bits != 0) return;
@@ -336,7 +337,7 @@ void Courier::load(Instant now, Branch& branch, const Part& part, Need need, int
         branch.pieces.push_back(seal(now, part.node, way, *key, piece));
         branch.pieces.back().is_for_planless = is_planless;
         branch.pieces.back().openings = openings;
-        branch.pieces.back().keeps_to_slots = keeps_to_slots;
+        branch.pieces.back().keeps_to_slots = !may_contend;
     }
 }
 

@@ -23,12 +23,14 @@ struct Region {
     Members members;  ///< Only those that its plan has.
     RegionName name;
     Edition planned = 0;
-    Tag flows_digest = 0;           ///< Of the flows that it was planned for.
-    Notice notice;                  ///< The one that put it in force.
-    std::vector<Channel> channels;  ///< Those that it was planned for.
+    Tag flows_digest = 0;                    ///< Of the flows that it was planned for.
+    Notice notice;                           ///< The one that put it in force.
+    std::vector<Channel> channels;           ///< Those that it was planned for.
+    NetworkTime ordered_at = NetworkTime();  ///< Its last whole plan allows for all that was known then.
 
     static auto fields(auto& self) {
-        return std::tie(self.members, self.name, self.planned, self.flows_digest, self.notice, self.channels);
+        return std::tie(self.members, self.name, self.planned, self.flows_digest, self.notice, self.channels,
+                        self.ordered_at);
     }
 };
 

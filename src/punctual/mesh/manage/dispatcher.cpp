@@ -15,8 +15,6 @@ constexpr Duration patience_with_a_loss = 400ms;
 constexpr Duration patience_with_an_idle_one = 3s;
 /// One that comes back may go again, and the plan works without it.
 constexpr Duration patience_with_a_return = 1s;
-/// After a gateway has come or gone, reports of the links that broke meanwhile keep arriving for this long.
-constexpr Duration outage_echo = 3s;
 /// In cycles: with no report for this long, the rest are lost or their devices are off.
 constexpr int reports_quiet = 20;
 /// In cycles: the longest wait for a cold start's reports after the last has set out.
@@ -28,8 +26,8 @@ constexpr Duration patience_with_an_outage = 15s;
 
 }  // namespace
 
-Dispatcher::Dispatcher(const PlantView& view, Ports ports)
-    : view_(view), ports_(std::move(ports)), changeover_(view), standbys_(view) {}
+Dispatcher::Dispatcher(PlantView& view, Ports ports)
+    : view_(view), ports_(std::move(ports)), changeover_(view), standbys_(view), repairs_(view) {}
 
 void Dispatcher::on_gateways(Instant now) {
     ready_since_ = now;
@@ -49,13 +47,7 @@ void Dispatcher::on_report(Instant now, Address node, const DeviceReport& report
     using enum DeviceReport::Purpose;
     if (report.purpose == survey || report.ends_survey) last_survey_at_ = now;
     if (report.ends_survey) surveyed_.insert(node);
-    // Patches for what a gateway's outage has broken would spoil the plan for its return. Real losses are told again.
-    const auto is_explained = [&](const LinkLoss& loss) {
-        const bool is_away =
-            std::ranges::binary_search(view_.lists.gateways, loss.neighbour) && !view_.is_ready(loss.neighbour);
-        return loss.is_used && (is_away || now < ready_since_ + outage_echo);
-    };
-    if (report.noise || std::ranges::none_of(report.losses, is_explained)) repairs_.on_report(now, node, report);
+    repairs_.on_report(now, node, report, ready_since_);
 }
 
 bool Dispatcher::has_all_reports(Instant now, Instant reports_end) const {
@@ -109,6 +101,7 @@ void Dispatcher::review(Instant now, Instant reports_end) {
     // With outdated lists or keys it would leave out new devices, and give the hop key to revoked ones.
     if (view_.lists.version < layout.lists_version || view_.host.keys().hop_renewals() < layout.hop_key.renewals)
         return;
+    if (mend_next_plan(now)) return;
     if (std::optional<Layout> next = changeover_.review(now, !rounds_.empty())) {
         lists_changed_ = true;
         awaits_urgent_plan_ &= next->starts == layout.starts;
@@ -130,10 +123,27 @@ bool Dispatcher::begin_jobs(Instant now) {
     const bool may_replace = !view_.is_changing() && !awaits_a_return;
     const bool rekeys = view_.needs_new_hop_key() && may_replace;
     const std::vector<Repairs::Need> needs = repairs_.take_needs(now, !view_.is_changing());
-    const auto is_some = [](const Repairs::Need& need) { return need.patch || need.whole_plan; };
+    const auto is_some = [](const Repairs::Need& need) { return need.step.patch || need.step.whole_plan; };
     if (!rekeys && !lists_changed_ && std::ranges::none_of(needs, is_some)) return false;
     std::vector<Job> jobs = find_jobs(needs, may_replace);
     if (!rekeys && std::ranges::all_of(jobs, [](const Job& job) { return job.work == Work::none; })) return false;
+    send_orders(now, begin_round(now), std::move(jobs));
+    return true;
+}
+
+bool Dispatcher::mend_next_plan(Instant now) {
+    const Layout& layout = view_.deployment.layout();
+    const auto next = std::ranges::find(layout.changes, Change::Kind::next, &Change::kind);
+    if (layout.regions.empty() || next == layout.changes.end() || !view_.wants(*next)) return false;
+    // Its start would void the patch, and a patch of the plan in force may bring it newcomers.
+    if (is_planning(std::nullopt)) return true;
+    std::vector<Job> jobs;
+    for (const Repairs::Need& need : repairs_.take_needs(now, *next)) {
+        Job& job = jobs.emplace_back(Job{next->regions[jobs.size()], need.step.patch ? Work::extend : Work::none});
+        for (const Address newcomer : need.newcomers) job.region.members.add(newcomer);
+    }
+    if (std::ranges::count(jobs, Work::extend, &Job::work) == 0) return false;
+    changeover_.on_patch(now, next->edition);
     send_orders(now, begin_round(now), std::move(jobs));
     return true;
 }
@@ -167,22 +177,21 @@ std::vector<Dispatcher::Job> Dispatcher::find_jobs(const std::vector<Repairs::Ne
     std::vector<Job> jobs;
     for (const Region& region : view_.deployment.layout().regions) {
         const Repairs::Need& need = needs[jobs.size()];
-        Job& job = jobs.emplace_back(Job{.region = region, .is_urgent = need.is_urgent});
+        Job& job = jobs.emplace_back(Job{.region = region});
         std::vector<Address>& devices = job.region.members.devices;
         const bool outdated = may_replace && lists_changed_ &&
                               (std::erase_if(devices, std::not_fn(is_listed)) > 0 ||
                                digest(view_.lists.flows_of(devices)) != region.flows_digest ||
                                region.channels != view_.hardware.channels);
-        job.work = outdated || need.whole_plan ? Work::replace : need.patch ? Work::extend : Work::none;
-        if (job.work == Work::replace) job.is_urgent |= awaits_urgent_plan_;
+        job.work = outdated || need.step.whole_plan ? Work::replace : need.step.patch ? Work::extend : Work::none;
+        if (job.work == Work::replace) job.is_urgent = need.step.is_jammed || awaits_urgent_plan_;
         for (const Repairs::Need& other : needs) {
             for (const Address leaver : other.newcomers) {
                 if (std::erase(devices, leaver) > 0) job.work = std::max(job.work, Work::extend);
             }
         }
         joined_since_drawn_.insert(need.newcomers.begin(), need.newcomers.end());
-        for (const Address newcomer : need.newcomers)
-            devices.insert(std::ranges::lower_bound(devices, newcomer), newcomer);
+        for (const Address newcomer : need.newcomers) job.region.members.add(newcomer);
     }
     awaits_urgent_plan_ |= std::ranges::any_of(jobs, &Job::is_urgent);
     lists_changed_ &= !may_replace;
@@ -246,12 +255,15 @@ void Dispatcher::send_orders(Instant now, Round& round, std::vector<Job> jobs) {
     for (std::uint32_t place = 0; place < round.jobs.size(); ++place) {
         Job& job = round.jobs[place];
         if (job.work == Work::none) continue;
-        if (job.work == Work::replace && !round.absent) repairs_.on_whole_plan(now, job.region.members.nodes());
+        if (job.work == Work::replace && !round.absent) repairs_.on_whole_plan(now, job.region);
         PlanOrder order = order_for(now, round, job.region.members);
-        if (job.work == Work::replace) job.region.channels = order.channels;
+        if (job.work == Work::replace) {
+            job.region.channels = order.channels;
+            job.region.ordered_at = view_.time.mapping.to_network(now);
+        }
         order.channels = job.region.channels;
         for (const Address node : job.work == Work::extend ? job.region.members.nodes() : std::vector<Address>()) {
-            if (const Part* part = view_.deployment.find(node))
+            if (const Part* part = view_.deployment.find(job.region.planned, node))
                 order.running.push_back({node, part->parent, part->assignment.plan});
         }
         job.maker = least_busy(job.region.members.gateways.front().address);

@@ -35,7 +35,7 @@ public:
         std::function<void(Instant now, const PlanUpdate& update)> issue;
     };
 
-    Dispatcher(const PlantView& view, Ports ports);
+    Dispatcher(PlantView& view, Ports ports);
 
     /// The gateways that are ready have changed, or the links to them.
     void on_gateways(Instant now);
@@ -63,6 +63,8 @@ private:
     [[nodiscard]] std::vector<PlannedGateway> gateways_to_plan() const;
     [[nodiscard]] bool needs_new_regions(Instant now) const;
     bool begin_jobs(Instant now);
+    /// True while a patch is being made that the next whole plan must wait for.
+    bool mend_next_plan(Instant now);
     [[nodiscard]] bool is_planning(std::optional<Address> absent) const;
     void begin_standbys(Instant now);
     void redraw(Instant now, std::vector<Region> regions, const Members& members, std::optional<Address> absent);
@@ -82,7 +84,7 @@ private:
     std::set<Address> surveyed_;
     std::set<Address> joined_since_drawn_;
     Instant last_survey_at_ = Instant::min();
-    Repairs repairs_{view_};
+    Repairs repairs_;
     bool awaits_urgent_plan_ = false;  ///< If that is overtaken on its way, the one that replaces it is urgent too.
     bool lists_changed_ = true;
     std::vector<Address> stranded_;

@@ -54,6 +54,15 @@ Computed<Plan> plan_all_or_none(const PlanningTask& task, const Plan& running) {
 
 }  // namespace
 
+void Members::add(Address device) {
+    if (!contains(device)) devices.insert(std::ranges::lower_bound(devices, device), device);
+}
+
+bool Members::contains(Address node) const {
+    return std::ranges::binary_search(devices, node) ||
+           std::ranges::count(gateways, node, &PlannedGateway::address) > 0;
+}
+
 std::vector<Address> Members::nodes() const {
     std::vector<Address> all = devices;
     for (const PlannedGateway& gateway : gateways)

@@ -34,6 +34,8 @@ struct Members {
     std::vector<Address> devices;  ///< Sorted.
 
     static auto fields(auto& self) { return std::tie(self.gateways, self.devices); }
+    void add(Address device);
+    [[nodiscard]] bool contains(Address node) const;
     /// Both kinds, sorted.
     [[nodiscard]] std::vector<Address> nodes() const;
 };

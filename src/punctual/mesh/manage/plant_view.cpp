@@ -89,6 +89,10 @@ bool PlantView::has_a_plan(Address device) const {
                                [&](const Holding::Word& word) { return word.version >= part->edition(); });
 }
 
+Instant PlantView::dead_since(Address relay) const {
+    return is_ready(relay) ? never : health.dead_since(relay, !is_current(relay));
+}
+
 bool PlantView::is_ready(Address gateway) const {
     return std::ranges::binary_search(ready, gateway, {}, &PlannedGateway::address);
 }

@@ -5,7 +5,7 @@
 
 #include "punctual/core/directory.hpp"
 #include "punctual/mesh/manage/deployment.hpp"
-#include "punctual/mesh/manage/silences.hpp"
+#include "punctual/mesh/manage/link_health.hpp"
 #include "punctual/mesh/root_carrier.hpp"
 
 namespace punctual::mesh {
@@ -69,7 +69,7 @@ struct PlantView {
     std::vector<PlannedGateway> ready;  ///< Those that serve and have a survey, in order.
     Deployment deployment;
     std::map<Address, Holding> holdings;
-    Silences silences;
+    LinkHealth health;
 
     [[nodiscard]] std::int64_t cycle_at(Instant now) const {
         return time.mapping.to_network(now).time_since_epoch() / Timing(hardware).cycle();
@@ -84,6 +84,8 @@ struct PlantView {
     [[nodiscard]] bool is_current(Address device) const;
     /// Whether it is in the plan in force, and lacks patches at most.
     [[nodiscard]] bool has_a_plan(Address device) const;
+    /// As in `LinkHealth`. A gateway's death shows on the wire.
+    [[nodiscard]] Instant dead_since(Address relay) const;
     [[nodiscard]] bool is_ready(Address gateway) const;
     /// Whether all its gateways are ready.
     [[nodiscard]] bool can_run(const Region& region) const;

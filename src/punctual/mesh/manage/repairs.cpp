@@ -9,25 +9,12 @@ namespace {
 /// than this for its own survey or the others'.
 constexpr Duration survey_patience = 10s;
 constexpr Duration company_patience = 2500ms;
-/// While devices restart, links break that need no patch. Those that do are reported again.
-constexpr Duration restarts_end_after = 2s;
-/// Devices for each gateway. So small a region gets a new plan in a second or two, and so follows every change.
-constexpr std::size_t small_region = 40;
-/// Devices for each channel. With more, a plan's parts collide with the flows, and cost them their promises.
-constexpr std::size_t small_crowd = 12;
-/// In a larger one, parts take air from the flows for tens of seconds. A whole plan needs a change for each so many
-/// devices.
-constexpr std::size_t devices_for_a_change = 4;
-/// With more nodes newly lost than this, or more parts still on their way, links are breaking for lack of air. Repairs
-/// would break more: they took `hall` from 0.92 to 0.12 (journal/mesh-following-links.md).
-constexpr std::size_t most_troubled_nodes = 6;
-/// Fewer changes earn one after this long.
-constexpr Duration longest_neglect = 5min;
-/// It waits until no change has come for the first of these, or the first change is as old as the second.
-constexpr Duration settling = 2s;
-constexpr Duration longest_settling = 7s;
-/// Links of a large region count as still breaking for this long after the last.
-constexpr Duration trouble_memory = 20s;
+/// After a gateway has come or gone, reports of the links that broke meanwhile keep arriving for this long.
+constexpr Duration outage_echo = 3s;
+/// More corrections of links between regions often follow the first.
+constexpr Duration redraw_wait = 7s;
+/// A large region's parts are still arriving for this long after its plan has started.
+constexpr Duration time_for_stragglers = 20s;
 /// A patch is given this long to work, before a plea costs its device the plan.
 constexpr Duration patch_patience = 2s;
 
@@ -56,10 +43,10 @@ bool Repairs::has_help_coming(Instant now, Address device) const {
         const Part* part = view_.deployment.find(device);
         const bool is_just_patched = part != nullptr && part->assignment.patches &&
                                      view_.time.mapping.to_network(now) < issued_at(part->version) + patch_patience;
-        if (is_just_patched || is_crowded(now, *place)) return true;
+        if (is_just_patched || is_crowded(now, view_, region)) return true;
         // A small region's parts have long arrived wherever they can.
-        if (is_small(*place) && view_.can_run(region)) return false;
-        if (view_.cycle_at(now - trouble_memory) < region.notice.start_cycle) return true;
+        if (is_small(view_, region) && view_.can_run(region)) return false;
+        if (view_.cycle_at(now - time_for_stragglers) < region.notice.start_cycle) return true;
     }
     const auto includes_it = [&](const Change& change) {
         return (change.is_urgent || change.absent) && view_.wants(change) &&
@@ -70,21 +57,29 @@ bool Repairs::has_help_coming(Instant now, Address device) const {
     return std::ranges::any_of(view_.deployment.layout().changes, includes_it);
 }
 
-void Repairs::on_report(Instant now, Address node, const DeviceReport& report) {
+void Repairs::on_report(Instant now, Address node, const DeviceReport& report, Instant ready_since) {
     using enum DeviceReport::Purpose;
+    // Patches for what a gateway's outage has broken would spoil the plan for its return. Real losses are told again.
+    const auto follows_outage = [&](const LinkLoss& loss) {
+        const bool is_away =
+            std::ranges::binary_search(view_.lists.gateways, loss.neighbour) && !view_.is_ready(loss.neighbour);
+        return loss.is_used && (is_away || now < ready_since + outage_echo);
+    };
+    const bool is_echo = !report.noise && std::ranges::any_of(report.losses, follows_outage);
+    const Part* part = view_.deployment.find(node);
+    view_.health.on_report(now, node, part != nullptr ? part->parent : std::nullopt, report, [&](Address neighbour) {
+        return is_echo || is_explained(now, view_, node, report, neighbour);
+    });
+    if (is_echo) return;
     for (const auto& [one, other] : strays_.on_report(now, node, report)) on_changed_link(now, one, other);
     if (report.purpose == plea) return;
-    const bool has_part = view_.deployment.find(node) != nullptr;
+    const bool has_part = part != nullptr;
     if (!has_part && report.purpose != confirm && !view_.deployment.layout().regions.empty())
         on_newcomer(now, node, report);
     if (has_part) newcomers_.erase(node);
-    if (has_part && report.purpose == ask && !report.held && view_.is_current(node)) restart_at_ = now;
+    if (report.purpose == ask && !report.held && view_.is_current(node)) view_.health.on_restart(now, node);
     if (report.purpose == news && report.noise && view_.survey.differs(node, *report.noise, view_.hardware))
-        noise_changed_at_.try_emplace(node, now);
-    if (report.purpose == confirm) confirmed_at_ = now;
-    if (!faults_.on_report(now, node, report)) return;
-    cut_off_.insert(node);
-    lost_a_link_at_[node] = now;
+        view_.health.on_changed_noise(now, node);
 }
 
 void Repairs::on_correction(Instant now, const RadioReport& report) {
@@ -97,10 +92,11 @@ void Repairs::on_correction(Instant now, const RadioReport& report) {
 void Repairs::on_changed_link(Instant now, Address one, Address other) {
     const std::optional<std::size_t> here = view_.deployment.region_of(one);
     const std::optional<std::size_t> there = view_.deployment.region_of(other);
+    const std::vector<Region>& regions = view_.deployment.layout().regions;
     if (here == there) {
-        corrected_at_.try_emplace(other, now);
-    } else if (here && there && is_small(*here) && is_small(*there)) {
-        redraw_at_ = std::min(redraw_at_, now + longest_settling);
+        view_.health.on_changed_links(now, other);
+    } else if (here && there && is_small(view_, regions[*here]) && is_small(view_, regions[*there])) {
+        redraw_at_ = std::min(redraw_at_, now + redraw_wait);
     }
 }
 
@@ -142,61 +138,24 @@ void Repairs::place_newcomers(Instant now, std::vector<Need>& needs) {
         }
         if (!region) return false;
         needs[*region].newcomers.push_back(newcomer);
-        joined_at_[newcomer] = now;
         return true;
     };
     while (std::erase_if(waiting, place) > 0) {
     }
 }
 
-bool Repairs::is_small(std::size_t region) const {
-    const Members& members = view_.deployment.layout().regions[region].members;
-    return members.devices.size() <=
-           std::min(small_region * members.gateways.size(), small_crowd * view_.hardware.channels.size());
+/// A device that the region's edition lacks goes with the nearest of its relays that has a part in it.
+bool Repairs::belongs_to(Instant now, const Region& region, Address device) const {
+    std::vector<Address> way = view_.way_in_force(now, device);
+    way.insert(way.begin(), device);
+    const auto planned =
+        std::ranges::find_if(way, [&](Address node) { return view_.deployment.find(region.planned, node) != nullptr; });
+    return planned != way.end() && region.members.contains(*planned);
 }
 
-bool Repairs::is_crowded(Instant now, std::size_t region) const {
-    const auto lacks_its_part = [&](Address device) { return !view_.is_current(device); };
-    const std::vector<Address>& devices = view_.deployment.layout().regions[region].members.devices;
-    const bool is_delivering = now < confirmed_at_ + restarts_end_after &&
-                               std::cmp_greater(std::ranges::count_if(devices, lacks_its_part), most_troubled_nodes);
-    return is_delivering ||
-           (!is_small(region) && faults_.newly_lost(now, region, trouble_memory) > most_troubled_nodes);
-}
-
-/// A crowd's own frames can pass for noise, so a few nodes' word counts only if links break too.
-bool Repairs::is_jammed(std::size_t region) const {
-    const auto is_here = [&](const auto& entry) { return view_.deployment.region_of(entry.first) == region; };
-    return std::ranges::any_of(noise_changed_at_, [&](const auto& entry) {
-        return is_here(entry) && (view_.is_ready(entry.first) ? std::ranges::any_of(lost_a_link_at_, is_here)
-                                                              : lost_a_link_at_.contains(entry.first));
-    });
-}
-
-bool Repairs::needs_patch(Instant now, std::size_t region) const {
-    const auto counts = [&](Address node) {
-        return view_.deployment.region_of(node) == region && faults_.is_confirmed(now, node, is_small(region));
-    };
-    return std::ranges::any_of(cut_off_, counts) && !is_crowded(now, region);
-}
-
-bool Repairs::is_outdated(Instant now, std::size_t region, std::span<const std::pair<Address, Instant>> changes) const {
-    std::size_t count = 0;
-    bool matters = is_jammed(region);
-    Instant first = never;
-    Instant last = Instant::min();
-    for (const auto& [node, at] : changes) {
-        if (view_.deployment.region_of(node) != region) continue;
-        ++count;
-        matters |= !noise_changed_at_.contains(node) || corrected_at_.contains(node);
-        first = std::min(first, at);
-        last = std::max(last, at);
-    }
-    if (count == 0) return false;
-    const std::size_t devices = view_.deployment.layout().regions[region].members.devices.size();
-    if ((is_small(region) && matters) || count * devices_for_a_change >= devices)
-        return now >= first + longest_settling || (now >= last + settling && !is_crowded(now, region));
-    return now >= first + longest_neglect && !is_crowded(now, region);
+void Repairs::take_patch(Instant now, Pace& pace, Need& need) {
+    need.step.patch = !need.newcomers.empty() || (need.step.patch && pace.patches.take(now, random_));
+    if (need.step.patch) pace.patched_at = now;
 }
 
 std::vector<Repairs::Need> Repairs::take_needs(Instant now, bool may_plan_wholly) {
@@ -205,53 +164,46 @@ std::vector<Repairs::Need> Repairs::take_needs(Instant now, bool may_plan_wholly
     for (const auto& [device, region] : strays_.take_surveyed(now)) {
         newcomers_.erase(device);
         needs[region].newcomers.push_back(device);
-        joined_at_[device] = now;
     }
     place_newcomers(now, needs);
-    std::vector<std::pair<Address, Instant>> changes = faults_.changes(now, [&](Address node) {
-        const std::optional<std::size_t> region = view_.deployment.region_of(node);
-        return region && is_small(*region);
-    });
-    // While links keep breaking, a plan that allows for the last ones would be outdated before it starts.
-    std::erase_if(changes, [&](const auto& change) {
-        const std::optional<std::size_t> region = view_.deployment.region_of(change.first);
-        return !region || faults_.newly_lost(now, *region, is_small(*region) ? settling : trouble_memory) > 0;
-    });
-    for (const auto* more : {&joined_at_, &noise_changed_at_, &corrected_at_})
-        changes.insert(changes.end(), more->begin(), more->end());
-    const bool is_calm = now >= restart_at_ + restarts_end_after;
-    std::erase_if(cut_off_, [&](Address node) { return !is_calm || now >= lost_a_link_at_[node] + survey_patience; });
-
     for (std::size_t place = 0; place < regions.size(); ++place) {
-        Need& need = needs[place];
-        Pace& pace = paces_[regions[place].members.gateways.front().address];
-        const auto is_here = [&](Address node) { return view_.deployment.region_of(node) == place; };
-        if (may_plan_wholly && is_calm && is_outdated(now, place, changes)) {
-            need.whole_plan = pace.whole_plans.take(now, random_);
-            if (is_small(place) && is_jammed(place)) need.whole_plan |= pace.plans_for_noise.take(now, random_);
+        const Region& region = regions[place];
+        for (const Address newcomer : needs[place].newcomers) view_.health.on_changed_links(now, newcomer);
+        Pace& pace = paces_[region.members.gateways.front().address];
+        Step& step = needs[place].step = next_step(now, view_, region, pace.patched_at);
+        if (std::exchange(step.whole_plan, false) && may_plan_wholly) {
+            step.whole_plan = pace.whole_plans.take(now, random_);
+            if (step.is_jammed && is_small(view_, region)) step.whole_plan |= pace.plans_for_noise.take(now, random_);
         }
-        need.is_urgent = need.whole_plan && is_jammed(place);
-        need.patch = !need.newcomers.empty() || (needs_patch(now, place) && pace.patches.take(now, random_));
-        if (!need.patch) continue;
-        std::erase_if(cut_off_, is_here);
-        faults_.on_planned(now, regions[place].members.nodes(), LinkFaults::Allowance::patch);
+        take_patch(now, pace, needs[place]);
     }
     return needs;
 }
 
-void Repairs::on_whole_plan(Instant now, std::span<const Address> nodes) {
-    for (const Address node : nodes) {
-        if (noise_changed_at_.erase(node) > 0) faults_.excuse(now, node);
-        joined_at_.erase(node);
-        corrected_at_.erase(node);
-        cut_off_.erase(node);
-        lost_a_link_at_.erase(node);
+std::vector<Repairs::Need> Repairs::take_needs(Instant now, const Change& change) {
+    std::vector<Need> needs;
+    for (const Region& region : change.regions) {
+        Pace& pace = paces_of_next_[region.members.gateways.front().address];
+        Need& need = needs.emplace_back(Need{{.patch = next_step(now, view_, region, pace.patched_at).patch}});
+        const Instant made_at = std::max(view_.time.mapping.to_local(region.ordered_at), pace.patched_at);
+        for (const Address device : view_.lists.devices) {
+            if (view_.health.of(device).links_changed_at > made_at && belongs_to(now, region, device))
+                need.newcomers.push_back(device);
+        }
+        take_patch(now, pace, need);
     }
-    faults_.on_planned(now, nodes, LinkFaults::Allowance::whole_plan);
+    return needs;
+}
+
+void Repairs::on_whole_plan(Instant now, const Region& region) {
+    const Instant ordered_at = view_.time.mapping.to_local(region.ordered_at);
+    for (const Address node : region.members.nodes()) {
+        if (view_.health.of(node).noise_changed_at > ordered_at) view_.health.excuse(now, node);
+    }
 }
 
 void Repairs::discount(Instant now, std::vector<RadioReport>& survey) const {
-    faults_.discount(now, survey, std::bind_front(&Strays::has_vanished, &strays_));
+    mesh::discount(now, view_, survey, std::bind_front(&Strays::has_vanished, &strays_));
 }
 
 }  // namespace punctual::mesh

@@ -11,6 +11,11 @@ namespace {
 /// A change is urgent if one device in so many has no plan until it starts.
 constexpr int urgent_share = 10;
 
+Region* find_in(std::vector<Region>& regions, const Region& wanted) {
+    const auto found = std::ranges::find(regions, wanted.name, &Region::name);
+    return found != regions.end() && found->planned == wanted.planned ? &*found : nullptr;
+}
+
 class Issuer {
 public:
     Issuer(const Round& round, const PlantView& view) : round_(round), view_(view) {}
@@ -57,24 +62,31 @@ void Issuer::keep_in_one_region(Address device, const RegionName& joined, Layout
 
 void Issuer::add_patch(const Job& job, PlanUpdate& update) const {
     Layout& layout = update.layout;
-    const auto region = std::ranges::find(layout.regions, job.region.name, &Region::name);
-    if (region == layout.regions.end() || region->planned != job.region.planned || !job.plans) return;
+    Region* region = find_in(layout.regions, job.region);
+    const bool is_in_force = region != nullptr;
+    for (Change& change : layout.changes) {
+        if (region == nullptr && change.kind == Change::Kind::next) region = find_in(change.regions, job.region);
+    }
+    if (region == nullptr || !job.plans) return;
     // A patch does not allow for changed flows, so the whole plan that they need must still follow.
     const bool is_outdated = region->flows_digest != digest(round_.lists.flows_of(region->members.devices));
     const std::vector<Address> former = region->members.devices;
     set_devices(*region, *job.plans);
     if (is_outdated) region->flows_digest = 0;
     for (const Address device : region->members.devices) {
-        if (!std::ranges::binary_search(former, device)) keep_in_one_region(device, region->name, layout);
+        if (is_in_force && !std::ranges::binary_search(former, device))
+            keep_in_one_region(device, region->name, layout);
     }
     for (const EncodedPlan& plan : *job.plans) {
-        const Part* before = view_.deployment.find(plan.node);
+        const Part* before = view_.deployment.find(region->planned, plan.node);
         const std::optional<ParcelKey> key = view_.key_of(plan.node);
         if (!key || (before != nullptr && before->assignment.plan == plan.bytes)) continue;
-        update.parts.push_back({plan.node,
-                                layout.version,
-                                plan.parent,
-                                {key->wrap(layout.hop_key.key, layout.version), plan.bytes, region->planned}});
+        // A part that is still to start keeps its share in spreading the notice.
+        SealedAssignment assignment = before != nullptr && !is_in_force ? before->assignment : SealedAssignment();
+        assignment.wrapped_key = key->wrap(layout.hop_key_of(region->planned), layout.version);
+        assignment.plan = plan.bytes;
+        assignment.patches = region->planned;
+        update.parts.push_back({plan.node, layout.version, plan.parent, std::move(assignment)});
     }
 }
 

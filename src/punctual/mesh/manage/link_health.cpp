@@ -1,0 +1,98 @@
+#include "punctual/mesh/manage/link_health.hpp"
+
+#include <algorithm>
+#include <set>
+
+namespace punctual::mesh {
+namespace {
+
+/// Longer than two gaps between a node's reports of a lost link.
+constexpr Duration fault_life = 7min;
+/// A link that mends and breaks again is held out for this long, and twice as long each further time. One that works
+/// in one direction only would otherwise be taken back at each beacon.
+constexpr Duration first_link_hold = 10s;
+constexpr int most_link_hold_doublings = 6;
+constexpr Duration time_to_restart = 5s;
+
+}  // namespace
+
+void LinkHealth::on_report(Instant now, Address node, std::optional<Address> parent, const DeviceReport& report,
+                           const std::function<bool(Address)>& is_explained) {
+    using enum DeviceReport::Purpose;
+    Node& own = nodes_[node];
+    own.heard_at = now;
+    own.complains =
+        report.purpose == ask || report.purpose == plea || std::ranges::any_of(report.losses, &LinkLoss::is_used);
+    if (report.purpose == confirm) own.confirmed_at = now;
+    if (report.purpose == ask || (report.purpose == confirm && own.is_asking)) {
+        own.asked_at = now;
+        own.is_asking = report.purpose == ask;
+    }
+    if (report.purpose == ask) excuse(now, node);
+    if (report.purpose != news) return;
+
+    std::erase_if(links_, [&](const auto& entry) { return now >= entry.second.trusted_at + fault_life; });
+    for (const auto& [neighbour, is_used] : report.losses) {
+        if (!is_used || is_explained(neighbour)) continue;
+        Link& link = links_[{neighbour, node}];
+        if (link.losses == 0 || !link.is_out(now)) {
+            link.lost_at = now;
+            link.is_to_parent = neighbour == parent;
+        }
+        link.losses += std::exchange(link.is_mended, false) ? 1 : 0;
+        link.told_at = now;
+    }
+    for (auto& [ends, link] : links_) {
+        if (ends.reporter != node || link.is_mended) continue;
+        link.is_mended = std::ranges::count(report.losses, ends.lost, &LinkLoss::neighbour) == 0;
+        const Duration hold = first_link_hold * ((1 << std::min(link.losses - 1, most_link_hold_doublings)) / 2);
+        link.trusted_at = now + (link.is_mended ? hold : fault_life);
+    }
+}
+
+void LinkHealth::excuse(Instant now, Address node) {
+    for (auto& [ends, link] : links_) {
+        if (ends.lost != node && ends.reporter != node) continue;
+        link.is_mended = true;
+        link.trusted_at = std::min(link.trusted_at, now);
+    }
+}
+
+const LinkHealth::Node& LinkHealth::of(Address node) const {
+    static constexpr Node unheard;
+    const auto found = nodes_.find(node);
+    return found != nodes_.end() ? found->second : unheard;
+}
+
+std::size_t LinkHealth::lost_by(Address node) const {
+    return std::count_if(links_.lower_bound({node, Address{}}), links_.upper_bound({node, broadcast}),
+                         [](const auto& entry) { return !entry.second.is_mended; });
+}
+
+bool LinkHealth::is_silent(Instant now, Address device) const {
+    const auto has_lost_it = [&](const auto& entry) {
+        const Link& link = entry.second;
+        return !link.is_mended && of(device).heard_at < link.lost_at && now >= link.lost_at + time_to_restart;
+    };
+    // One that was complaining is more likely to be jammed or cut off, and needs the next plan most.
+    return !of(device).complains &&
+           std::any_of(links_.lower_bound({device, Address{}}), links_.upper_bound({device, broadcast}), has_lost_it);
+}
+
+Instant LinkHealth::dead_since(Address relay, bool lacks_its_part) const {
+    std::multiset<Instant> losses{never, never};
+    for (auto entry = links_.lower_bound({relay, Address{}}); entry != links_.upper_bound({relay, broadcast});
+         ++entry) {
+        const Link& link = entry->second;
+        if (link.is_to_parent && !link.is_mended && of(relay).heard_at < link.lost_at) losses.insert(link.lost_at);
+    }
+    const Instant first = *losses.begin();
+    if (first == never || of(relay).complains) return never;
+    return std::min(*std::next(losses.begin()), lacks_its_part ? first + time_to_restart : never);
+}
+
+std::size_t LinkHealth::complaints() const {
+    return std::ranges::count_if(nodes_, [](const auto& entry) { return entry.second.complains; });
+}
+
+}  // namespace punctual::mesh

@@ -1,0 +1,216 @@
+#include "punctual/mesh/manage/next_step.hpp"
+
+#include <algorithm>
+
+#include "punctual/mesh/manage/plan_codec.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+/// Devices for each gateway, and for each channel. With more, a plan's parts cost the flows their promises.
+constexpr std::size_t small_region = 40;
+constexpr std::size_t small_crowd = 12;
+/// A larger region's whole plan needs a change for each so many devices. Fewer changes earn one after a long wait.
+constexpr std::size_t devices_for_a_change = 4;
+constexpr Duration longest_neglect = 5min;
+/// With more nodes newly lost than this, or more parts still on their way, a region is crowded. Repairs then took
+/// `hall` from 0.92 to 0.12 (journal/mesh-following-links.md).
+constexpr std::size_t most_troubled_nodes = 6;
+constexpr Duration trouble_memory = 20s;
+
+/// Restarts, deliveries and changes of links count as going on for this long after the last.
+constexpr Duration settling = 2s;
+/// A whole plan waits no longer for them to end.
+constexpr Duration longest_settling = 7s;
+/// A link to a device is broken until that has its new part, and the sender has its clock.
+constexpr Duration change_explains = 3s;
+/// A patch is enough for a fault that ends sooner. One that ends in a quarter of this is a passing fade.
+constexpr Duration lasting = 10s;
+/// A patch takes only dependable links, so a large region need not undo it sooner.
+constexpr Duration patch_life = 1min;
+/// As `LinkReport::delivery`.
+constexpr std::uint8_t lost_delivery = 1;
+
+using Ends = LinkHealth::Ends;
+using Health = LinkHealth::Link;
+
+Instant date_of(const PlantView& view, PlanVersion version) { return view.time.mapping.to_local(issued_at(version)); }
+
+/// How many nodes of the region their neighbours have lost lately. A death or an obstacle concerns only a few.
+std::size_t newly_lost(Instant since, const PlantView& view, const Region& region) {
+    std::set<Address> nodes;
+    for (const auto& [ends, link] : view.health.links()) {
+        if (link.lost_at > since && region.members.contains(ends.reporter)) nodes.insert(ends.lost);
+    }
+    return nodes.size();
+}
+
+bool happened_lately(Instant now, const PlantView& view, const Region& region, Instant LinkHealth::Node::*event) {
+    return std::ranges::any_of(region.members.devices,
+                               [&](Address device) { return view.health.of(device).*event > now - settling; });
+}
+
+bool needs_patch(Instant now, const PlantView& view, const Region& region, const Ends& ends, const Health& link) {
+    const Part* part = view.deployment.find(region.planned, ends.reporter);
+    if (part == nullptr) return false;
+    const bool is_parent = part->parent == ends.lost;
+    const bool is_confirmed = view.health.lost_by(ends.lost) > 1 || now >= link.lost_at + lasting / 4 ||
+                              (is_parent && is_small(view, region));
+    if (!is_confirmed || is_parent) return is_confirmed;
+    const NodePlan plan =
+        decode_plan(part->assignment.plan, part->node, most_radios, view.hardware).value_or(NodePlan());
+    return std::ranges::any_of(plan.routes, [&](const CommandRoute& route) { return route.way.next == ends.lost; });
+}
+
+std::size_t devices_behind(const PlantView& view, const Region& region, Address relay) {
+    const auto parent_of = [&](Address node) {
+        const Part* part = view.deployment.find(region.planned, node);
+        return part != nullptr ? part->parent : std::nullopt;
+    };
+    return std::ranges::count_if(region.members.devices, [&](Address device) {
+        return std::ranges::count(ancestors(device, parent_of), relay) > 0;
+    });
+}
+
+/// Since when the link has been unlike what the region's last whole plan took it for. Otherwise `never`.
+Instant differs_since(Instant now, const PlantView& view, const Region& region, const Ends& ends, const Health& link) {
+    const Instant ordered_at = view.time.mapping.to_local(region.ordered_at);
+    if (link.is_out(now)) return link.lost_at > ordered_at ? link.lost_at + lasting : never;
+    if (link.trusted_at <= ordered_at) return never;
+    if (link.lost_at <= ordered_at) return link.trusted_at;
+    const Part* part = view.deployment.find(region.planned, ends.reporter);
+    const bool was_patched = part != nullptr && part->assignment.patches && date_of(view, part->version) > link.lost_at;
+    return was_patched ? link.trusted_at + (is_small(view, region) ? 0s : patch_life) : never;
+}
+
+/// The changes that a region's plan does not allow for.
+struct Drift {
+    std::size_t count = 0;  ///< A dead relay counts once for each device that has had to leave it.
+    Instant first = never;
+    Instant last = Instant::min();
+    bool has_links = false;  ///< A crowd's own frames can pass for noise, so noise alone counts for less.
+
+    void add(Instant at, bool is_of_links, std::size_t devices = 1) {
+        count += devices;
+        first = std::min(first, at);
+        last = std::max(last, at);
+        has_links |= is_of_links;
+    }
+};
+
+bool has_ignored_its_part(Instant now, const PlantView& view, Address node) {
+    const Part* part = view.deployment.find(node);
+    return part != nullptr && part->parent && !view.holds(*part) &&
+           now >= date_of(view, part->version) + change_explains;
+}
+
+/// For the other links of a device that so many neighbours have lost since it was last heard. They look better than the
+/// lost ones, in case it lives. A patch tries one or two of them, and then takes the device for dead.
+std::uint8_t most_delivery(std::size_t losses) {
+    constexpr std::array<std::uint8_t, 5> by_losses{15, 15, 9, 9, 6};
+    return by_losses.at(std::min(losses, by_losses.size() - 1));
+}
+
+}  // namespace
+
+bool is_small(const PlantView& view, const Region& region) {
+    return region.members.devices.size() <=
+           std::min(small_region * region.members.gateways.size(), small_crowd * view.hardware.channels.size());
+}
+
+bool is_crowded(Instant now, const PlantView& view, const Region& region) {
+    const auto lacks_its_part = [&](Address device) { return !view.is_current(device); };
+    const bool is_delivering =
+        happened_lately(now, view, region, &LinkHealth::Node::confirmed_at) &&
+        std::cmp_greater(std::ranges::count_if(region.members.devices, lacks_its_part), most_troubled_nodes);
+    return is_delivering ||
+           (!is_small(view, region) && newly_lost(now - trouble_memory, view, region) > most_troubled_nodes);
+}
+
+Step next_step(Instant now, const PlantView& view, const Region& region, Instant patched_at) {
+    // While devices restart, links break that need no repair.
+    if (happened_lately(now, view, region, &LinkHealth::Node::restarted_at)) return {};
+    const bool small = is_small(view, region);
+    const Instant ordered_at = view.time.mapping.to_local(region.ordered_at);
+    // While links keep breaking, a plan that allows for the last ones would be outdated before it starts.
+    const bool keep_breaking = newly_lost(now - (small ? settling : trouble_memory), view, region) > 0;
+    Step step;
+    Drift drift;
+    std::set<Address> troubled;
+    for (const auto& [ends, link] : view.health.links()) {
+        if (!region.members.contains(ends.reporter)) continue;
+        if (link.told_at > ordered_at) troubled.insert(ends.reporter);
+        if (!link.is_mended && link.told_at > std::max(ordered_at, patched_at))
+            step.patch |= needs_patch(now, view, region, ends, link);
+        // Its other children may be idle, or may bridge the loss, and so take minutes to report it.
+        if (const Instant died_at = view.dead_since(ends.lost);
+            died_at <= now && died_at > std::max(ordered_at, patched_at))
+            step.patch |= devices_behind(view, region, ends.lost) > 0;
+        if (const Instant since = differs_since(now, view, region, ends, link); since <= now && !keep_breaking)
+            drift.add(since, true,
+                      view.dead_since(ends.lost) <= now ? 1 + devices_behind(view, region, ends.reporter) : 1);
+    }
+    for (const Address node : region.members.nodes()) {
+        const LinkHealth::Node& health = view.health.of(node);
+        if (health.links_changed_at > ordered_at) drift.add(health.links_changed_at, true);
+        if (health.noise_changed_at <= ordered_at) continue;
+        drift.add(health.noise_changed_at, false);
+        step.is_jammed |= view.is_ready(node) ? !troubled.empty() : troubled.contains(node);
+    }
+    if (!step.patch && drift.count == 0) return step;
+
+    const bool has_room = !is_crowded(now, view, region);
+    const bool is_worth_it = (small && (drift.has_links || step.is_jammed)) ||
+                             drift.count * devices_for_a_change >= region.members.devices.size();
+    step.patch &= has_room;
+    step.whole_plan = drift.count > 0 &&
+                      (is_worth_it ? now >= drift.first + longest_settling || (has_room && now >= drift.last + settling)
+                                   : has_room && now >= drift.first + longest_neglect);
+    return step;
+}
+
+bool is_explained(Instant now, const PlantView& view, Address node, const DeviceReport& report, Address neighbour) {
+    const auto is_changing_plans = [&](Address one) {
+        const LinkHealth::Node& health = view.health.of(one);
+        const std::optional<std::size_t> region = view.deployment.region_of(one);
+        return health.asked_at > now - (health.is_asking ? lasting : change_explains) ||
+               (region &&
+                view.cycle_at(now - change_explains) < view.deployment.layout().regions[*region].notice.start_cycle);
+    };
+    const Part* part = view.deployment.find(node);
+    // The links of an outdated part break by themselves.
+    if (part == nullptr || (report.held != part->version && neighbour != part->parent)) return true;
+    // A neighbour that is silent may be dead, and will then never have its patch.
+    const Part* other = view.deployment.find(neighbour);
+    const bool awaits_patch = other != nullptr && other->parent && other->assignment.patches && !view.holds(*other) &&
+                              !has_ignored_its_part(now, view, neighbour) &&
+                              view.health.of(neighbour).heard_at > now - change_explains;
+    return awaits_patch || is_changing_plans(neighbour) || is_changing_plans(node);
+}
+
+void discount(Instant now, const PlantView& view, std::vector<RadioReport>& survey,
+              const std::function<bool(Address, Address)>& is_lost_too) {
+    std::set<std::pair<Address, Address>> lost;
+    std::multiset<Address> unheard;  ///< Once for each neighbour that has lost it since its last report.
+    std::set<Address> dead;
+    for (const auto& [ends, link] : view.health.links()) {
+        if (!link.is_out(now)) continue;
+        lost.insert(std::minmax(ends.reporter, ends.lost));
+        if (view.is_ready(ends.lost) || view.health.of(ends.lost).heard_at >= link.lost_at) continue;
+        unheard.insert(ends.lost);
+        if (view.dead_since(ends.lost) <= now ||
+            (now >= link.lost_at + lasting && has_ignored_its_part(now, view, ends.lost)))
+            dead.insert(ends.lost);
+    }
+    for (RadioReport& report : survey) {
+        for (LinkReport& link : report.links) {
+            link.delivery = std::min(
+                {link.delivery, most_delivery(unheard.count(report.node)), most_delivery(unheard.count(link.from))});
+            if (lost.contains(std::minmax(report.node, link.from)) || is_lost_too(report.node, link.from) ||
+                dead.contains(report.node) || dead.contains(link.from))
+                link.delivery = std::min(link.delivery, lost_delivery);
+        }
+    }
+}
+
+}  // namespace punctual::mesh
