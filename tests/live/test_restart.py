@@ -44,6 +44,18 @@ class UnderRun(ServingTest):
         self.assertIn(first["serial"], [row["serial"] for row in self.attempt("history", "PT-1.PV")])
         self.assertIn("neither a gateway's folder", self.punctual("restart", "GW-9", status=2))
 
+    def test_a_gateway_hands_its_devices_over_before_it_stays_away(self) -> None:
+        self.start("run", self.plant, "--state", self.state, "--without", "GW-1")
+        eventually((self.state / "air/air.sock").exists)
+        gateway = self.start("gateway", self.state / "gateways/GW-1")
+        eventually(self.readings)
+        controller = self.start_controller()
+        time.sleep(5)
+        gateway.send_signal(signal.SIGUSR1)
+        self.assertEqual(gateway.wait(20), 0)
+        time.sleep(4)
+        self.assertEqual(self.changes_of_state(controller), set())
+
 
 class ByItself(ServingTest):
     """GW-1 runs from a program that can be replaced, and no other gateway hears the devices."""

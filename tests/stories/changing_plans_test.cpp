@@ -67,5 +67,15 @@ TEST_F(PlannedMeshChanges, ADeadGatewaysCellIsCarriedWithinASecondAndAHalfAndIts
     for (const FlowId flow : flows) EXPECT_GE(arrived(flow, 60s, 75s), 0.9) << number(flow);
 }
 
+TEST_F(PlannedMeshChanges, AGatewayThatHandsItsCellOverBeforeItStopsMarksNoFlow) {
+    happens(47s + sim::GatewayNode::stopping_time, 15s, event::PowerOff{{0}});
+    sim::Simulation& simulation = begin(73s);
+    simulation.at(TrueTime{45s}, [&] { simulation.gateway(0).hand_over(); });
+    simulation.at(TrueTime{47s}, [&] { simulation.gateway(0).begin_planned_stop(); });
+    end();
+    const auto marked = std::ranges::count_if(flows, [&](FlowId flow) { return !held(flow, 44s, 70s); });
+    expect_on_most_seeds(static_cast<double>(marked), {}, {.right = 0, .at_worst = testing::Le(3)});
+}
+
 }  // namespace
 }  // namespace punctual

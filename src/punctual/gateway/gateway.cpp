@@ -149,6 +149,10 @@ wire::Renewal Gateway::follow(wire::FolderSecrets secrets) { return logic_->wire
 
 std::optional<KeyProgress> Gateway::key_progress() const { return logic_->key_progress(); }
 
+void Gateway::hand_over(Instant now) { logic_->root.hand_over(now); }
+
+bool Gateway::has_handed_over(Instant now) const { return logic_->root.has_handed_over(now); }
+
 void Gateway::close_disk(Instant now) {
     logic_->root.begin_parting(now);
     logic_->wired.close_disk(now);

@@ -66,6 +66,9 @@ public:
 
     // A planned stop takes these steps in order. It may be killed between any two, which is then an ordinary crash.
 
+    /// As in `mesh::Root`. Only a gateway that is to stay away takes this step.
+    void hand_over(Instant now);
+    [[nodiscard]] bool has_handed_over(Instant now) const;
     /// Stores nothing more, and serves on with its peers' disks.
     void close_disk(Instant now);
     /// Whether the last write has been answered.

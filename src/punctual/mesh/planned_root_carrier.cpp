@@ -65,6 +65,8 @@ public:
         disown_ways_down(now);
     }
 
+    void hand_over(Instant now) override { coordinator_.hand_over(now); }
+    [[nodiscard]] bool has_handed_over(Instant now) const override { return coordinator_.has_handed_over(now); }
     void begin_parting(Instant now) override { coordinator_.begin_parting(now); }
     [[nodiscard]] Buffer save() const override {
         return tagged::encoded(

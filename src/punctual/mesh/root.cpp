@@ -213,6 +213,10 @@ wire::LinkPage Root::links(Instant now, const wire::LinksWanted& wanted) const {
 
 bool Root::idle() const { return logic_->carrier().idle(); }
 
+void Root::hand_over(Instant now) { logic_->carrier().hand_over(now); }
+
+bool Root::has_handed_over(Instant now) const { return logic_->carrier().has_handed_over(now); }
+
 void Root::begin_parting(Instant now) { logic_->carrier().begin_parting(now); }
 
 MeshPlace Root::place() const { return {logic_->sink().latest_serials(), logic_->carrier().save()}; }

@@ -104,6 +104,10 @@ public:
     [[nodiscard]] bool idle() const;
     /// Tells the other gateways that this one is about to stop in order, so that they keep its cell for a restart.
     void begin_parting(Instant now);
+    /// Has the other gateways start the standby plan for this one, which serves its cell until that start.
+    void hand_over(Instant now);
+    /// Also true if no standby plan can start.
+    [[nodiscard]] bool has_handed_over(Instant now) const;
     [[nodiscard]] MeshPlace place() const;
     /// Takes the place of the last start, which must have let go of the radios. Call it before any event.
     /// False if another carrier or release has left it, and then nothing has changed.

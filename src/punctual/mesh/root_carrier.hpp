@@ -86,6 +86,9 @@ public:
     /// Whether it holds no command.
     [[nodiscard]] virtual bool idle() const = 0;
     virtual void begin_parting(Instant now) = 0;
+    /// These two are as in `Root`.
+    virtual void hand_over(Instant /*now*/) {}
+    [[nodiscard]] virtual bool has_handed_over(Instant /*now*/) const { return true; }
     /// Calls `on_route_down` for each valve for which that is due. `next_wakeup` must allow for it.
     virtual void report_ways_down(Instant now) = 0;
 

@@ -16,6 +16,9 @@ public:
 
     /// Only while it has started.
     [[nodiscard]] const Gateway& gateway() const { return gateway_.value(); }
+    void hand_over() {
+        call([this](Instant now) { gateway_->hand_over(now); });
+    }
     /// Call it `stopping_time` before it loses power, which is then the end of a planned stop. Sooner is a crash.
     void begin_planned_stop();
     static constexpr Duration stopping_time = 100ms;

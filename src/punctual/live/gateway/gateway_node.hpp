@@ -39,6 +39,11 @@ public:
     /// The last steps of a restart that can be undone: it waits for the job that is running, begins no other, and frees
     /// the boot counter. False, and all is as it was, if a disk fails or takes longer than `patience`.
     bool prepare_restart(Duration patience);
+    /// These two are as in `Gateway`.
+    void hand_over() {
+        waker_.enter([this](Instant now) { gateway_.hand_over(now); });
+    }
+    [[nodiscard]] bool has_handed_over() { return gateway_.has_handed_over(waker_.clock().now()); }
     /// Frees all that the next start needs in order to load, and ends every other thread. It serves meanwhile, and
     /// can go on afterwards with its peers' disks. False if `patience` ran out, or the loop was stopped.
     bool put_away(Duration patience);

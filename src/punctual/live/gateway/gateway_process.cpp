@@ -21,6 +21,8 @@ namespace {
 constexpr Duration disk_patience = 5s;
 /// A stop that is cut short is an ordinary crash. A restart serves on for as long as its store takes to close.
 constexpr Duration stop_patience = 3s;
+/// A standby plan that the devices hold starts within two seconds.
+constexpr Duration hand_over_patience = 5s;
 constexpr Duration restart_patience = std::chrono::years{100};
 
 RestartOutcome outcome_of(const Gateway::Resumption& resumption) {
@@ -36,10 +38,12 @@ public:
         loop.on_signals({restart_signal}, [this] {
             if (std::exchange(serving_, false)) loop_.stop();
         });
+        loop.on_signals({hand_over_signal}, [this] { serving_ ? stop_after_handing_over() : void(raise(SIGTERM)); });
         claim_ = Succession::patiently([this] { return claim_gateway(folder_); });
     }
 
     [[noreturn]] void run(GatewayNode& node, bool takes_over) {
+        node_ = &node;
         Succession::complete();
         try {
             unreported_ = outcome_of(node.begin(takes_over));
@@ -64,6 +68,14 @@ public:
     }
 
 private:
+    void stop_after_handing_over() {
+        if (handing_over_) return;
+        node_->hand_over();
+        handing_over_.emplace(loop_, 10ms, [this, limit = net::machine_now() + hand_over_patience] {
+            if (serving_ && (node_->has_handed_over() || net::machine_now() >= limit)) raise(SIGTERM);
+        });
+    }
+
     bool put_away(GatewayNode& node) {
         if (supervisor_.finishing()) return node.put_away(stop_patience);
         // The folder may be on the disk that hangs.
@@ -107,6 +119,8 @@ private:
     SupervisorLink& supervisor_;
     Succession succession_;
     net::Descriptor claim_;
+    GatewayNode* node_ = nullptr;
+    std::optional<net::Ticker> handing_over_;
     bool serving_ = false;
     std::optional<RestartOutcome> unreported_;
 };

@@ -28,14 +28,14 @@ constexpr Duration deputy_limit = 1s;
 void mask_signals(int how) {
     sigset_t signals;
     sigemptyset(&signals);
-    for (const int signal : {SIGINT, SIGTERM, SIGHUP, restart_signal}) sigaddset(&signals, signal);
+    for (const int signal : {SIGINT, SIGTERM, SIGHUP, hand_over_signal, restart_signal}) sigaddset(&signals, signal);
     pthread_sigmask(how, &signals, nullptr);
 }
 
 bool is_told_to_stop() {
     sigset_t pending;
     sigpending(&pending);
-    return std::ranges::any_of(std::array{SIGINT, SIGTERM, SIGHUP},
+    return std::ranges::any_of(std::array{SIGINT, SIGTERM, SIGHUP, hand_over_signal},
                                [&](int signal) { return sigismember(&pending, signal) == 1; });
 }
 

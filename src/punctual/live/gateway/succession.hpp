@@ -11,6 +11,8 @@ namespace punctual::live {
 
 /// Makes a gateway restart in place.
 inline constexpr int restart_signal = SIGUSR2;
+/// Stops a gateway as SIGTERM does, once its peers have taken its cell.
+inline constexpr int hand_over_signal = SIGUSR1;
 
 /// How a process becomes the program that is now installed, without a pause in its work. It forks a deputy, which
 /// carries on while the process itself loads the new program. So whoever started it keeps its process id.

@@ -118,6 +118,12 @@ public:
     [[nodiscard]] Coverage coverage(Instant now) const;
     void go_on_air(RadioGroup group) { group_ = group; }
     void set_serving(bool serving) { serving_ = serving; }
+    /// These two are as in `Root`.
+    void hand_over(Instant now) {
+        handing_over_ = true;
+        review_at_ = now;
+    }
+    [[nodiscard]] bool has_handed_over(Instant now) const;
     void begin_parting(Instant now) {
         parting_ = true;
         review_at_ = now;
@@ -209,6 +215,7 @@ private:
     std::optional<RadioGroup> group_;
     bool serving_ = false;
     bool parting_ = false;
+    bool handing_over_ = false;
     Deafness deafness_;
     std::map<Address, Peer> peers_;  ///< Those with a link, or a way round.
     PeerWays ways_{view_.self};
