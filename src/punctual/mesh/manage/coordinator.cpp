@@ -261,7 +261,8 @@ void Coordinator::follow_layout(Instant now) {
         const auto last =
             std::ranges::max_element(layout.regions, {}, [](const Region& each) { return each.notice.start_cycle; });
         const Notice next = last != layout.regions.end() ? last->notice : Notice{};
-        const bool hands_over = (handing_over_ || view_.self == view_.lists.changing) && view_.cycle_at(now) <= next.start_cycle;
+        const bool hands_over =
+            (handing_over_ || view_.self == view_.lists.changing) && view_.cycle_at(now) <= next.start_cycle;
         if (hands_over && keeper.running()) keeper.pass_on(next, layout.hop_key.key);
         // With the hop key and no links, it exchanges clocks with the neighbours that it is to have.
         keeper.stop();
@@ -432,7 +433,9 @@ bool Coordinator::has_handed_over(Instant now) const {
     const Layout& layout = view_.deployment.layout();
     const auto is_starting = [&](const Region& region) { return view_.cycle_at(now) <= region.notice.start_cycle; };
     if (!view_.deployment.region_of(view_.self)) return std::ranges::none_of(layout.regions, is_starting);
-    const auto takes_the_cell = [&](const Change& change) { return change.absent == view_.self && layout.allows(change); };
+    const auto takes_the_cell = [&](const Change& change) {
+        return change.absent == view_.self && layout.allows(change);
+    };
     return std::ssize(view_.ready) - view_.is_ready(view_.self) < least_to_plan ||
            std::ranges::none_of(layout.changes, takes_the_cell);
 }
@@ -497,7 +500,8 @@ void Coordinator::tell_status(Instant now) {
     Status own{.unheard = ways_.unheard(), .hears_devices = deafness_.hears_devices(now), .parting = parting_};
     if (acting_) own.epoch = view_.time.epoch;
     if (acting_) own.flaps = acting_->flaps.records();
-    if (acting_ && group_ && serving_ && !handing_over_ && !deafness_.is_deaf(now) && (acting_->surveyed || is_planned_for()))
+    if (acting_ && group_ && serving_ && !handing_over_ && !deafness_.is_deaf(now) &&
+        (acting_->surveyed || is_planned_for()))
         own.ready = {view_.self, *group_, static_cast<std::uint8_t>(radios_)};
     if (own.ready) ready_at_[view_.self] = {*own.ready, now};
     for (auto& [address, peer] : peers_) {
