@@ -148,7 +148,8 @@ private:
         }
         fmt::print("{}: {}: {}\n", flow, name(result.outcome), result.why);
         if (status.state != FlowState::admitted) fmt::print("The flow was {}. {}\n", name(status.state), status.reason);
-        if (status.cause == Cause::other_controller) fmt::print("--take-over would take the valve.\n");
+        if (status.cause == Cause::other_controller)
+            fmt::print("--take-over would take the valve, with a credential that has that right.\n");
     }
 
     LivePlantOptions plant_;
