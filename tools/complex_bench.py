@@ -42,6 +42,7 @@ def parse() -> argparse.Namespace:
         verb.add_argument("--alarm-sensors", type=int, default=500, help="an area's, on average, at 20 readings/s")
         verb.add_argument("--port", type=int, default=12000, help="the first gateway's; each has the next")
         verb.add_argument("--no-faults", dest="faults", action="store_false")
+        verb.add_argument("--linger-ms", type=float, help="between a gateway's batches; default: the product's")
         verb.add_argument("--seed", type=int, default=1)
     run.add_argument("--data", type=Path, help="a new folder for the gateways' disks; default: in the run's")
     run.set_defaults(gateway_hosts=[LOOPBACK], client_hosts=[LOOPBACK])

@@ -31,9 +31,7 @@ public:
                  .seed = part.orders.at("area").at("seed"),
                  .alarm = part.alarm(part.orders.at("area")),
                  .on_reading = std::bind_front(&BenchGateway::trace, this)}),
-          side_(clock().now(),
-                {static_cast<Address>(place_), directory_, host::random_value<std::uint64_t>(), is_first_start_},
-                {mesh_, *this, *this, *this, host::or_ignored(nullptr)}) {}
+          side_(clock().now(), config(), {mesh_, *this, *this, *this, host::or_ignored(nullptr)}) {}
 
     Json run() {
         const std::string& name = directory_->devices.at(place_).name;
@@ -71,6 +69,12 @@ private:
     };
 
     static const host::HostClock& clock() { return host::machine_clock(); }
+    [[nodiscard]] GatewayConfig config() const {
+        GatewayConfig made{static_cast<Address>(place_), directory_, host::random_value<std::uint64_t>(),
+                           is_first_start_};
+        if (part_.orders.contains("linger_s")) made.linger = part_.span("linger_s");
+        return made;
+    }
     [[nodiscard]] bool is_scored(net::MachineTime time) const { return time >= scored_from_ && time < scored_until_; }
 
     /// The devices go on a little past the end, so that the last scored seconds are like the others.

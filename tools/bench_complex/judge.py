@@ -138,7 +138,8 @@ class Judge:
     def marks(self) -> None:
         causes: Counter[str] = Counter()
         upset = []
-        of_mesh = 0
+        of_mesh = in_faults = 0
+        fault_seconds = {at + after for at in (*self.layout.kill[1], *self.layout.cut[1]) for after in range(3)}
         for area in self.layout.names:
             desk = self.desk(area, "primary")
             marks = [cause for at, _, cause in desk["marks"] if at >= WARM_UP_S and cause != "mesh"]
@@ -147,11 +148,13 @@ class Judge:
                 upset.append(f"{area} {len(marks)}")
             else:
                 causes.update(marks)
+                in_faults += sum(cause != "mesh" and int(at) in fault_seconds for at, _, cause in desk["marks"])
             if (unadmitted := max(desk["unadmitted_at_alarm"], desk["unadmitted_at_end"])) > MOST_UNADMITTED:
                 self.shortfalls.append(f"{area} began or ended the alarm with {unadmitted} flows not admitted")
         self.lines.append(f"marks: {of_mesh} after the mesh's own losses; others in upset areas: "
                           f"{', '.join(upset) or 'none'}; elsewhere: {dict(causes) or 'none'}")
         if causes:
+            self.lines.append(f"  of those, {in_faults} in the {len(fault_seconds)} s of the planned faults")
             self.shortfalls.append(f"{causes.total()} marks in areas that had no fault")
 
     def history(self) -> None:

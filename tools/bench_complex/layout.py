@@ -31,6 +31,7 @@ class Layout:
     port: int
     faults: bool
     seed: int
+    linger_ms: float | None
 
     @classmethod
     def read(cls, folder: Path) -> Self:
@@ -88,13 +89,15 @@ class Layout:
 
     def parts(self) -> list[Part]:
         times = {"alarm_s": WARM_UP_S, "end_s": self.end_s, "exit_s": self.exit_s}
+        tuning = {"linger_s": self.linger_ms / 1000} if self.linger_ms else {}
         cut_area, cut = self.cut
         parts = []
         clients: dict[str, dict[str, Any]] = {}
         for area in self.names:
             cut_orders = {"cut_s": cut.start, "mend_s": cut.stop} if cut and area == cut_area else {}
             for place, (gateway, address) in enumerate(self.addresses_of(area).items()):
-                orders = {"role": "gateway", "gateway": place, "area": self.traffic_of(area), **times, **cut_orders}
+                orders = {"role": "gateway", "gateway": place, "area": self.traffic_of(area), **times}
+                orders |= cut_orders | tuning
                 host = address.rpartition(":")[0]
                 parts.append(Part(f"{area}.{gateway}", host, f"gateways/{area}/{gateway}", orders))
             for client in self.clients_of(area):
