@@ -72,6 +72,8 @@ private:
     [[nodiscard]] GatewayConfig config() const {
         GatewayConfig made{static_cast<Address>(place_), directory_, host::random_value<std::uint64_t>(),
                            is_first_start_};
+        // Twice what a whole area writes. By default each store would reserve 1 GB of the disk at once.
+        made.retention.bytes = static_cast<std::uint64_t>(32 + part_.span("exit_s") / 1s) * 1'400'000;
         if (part_.orders.contains("linger_s")) made.linger = part_.span("linger_s");
         return made;
     }
