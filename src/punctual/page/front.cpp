@@ -16,7 +16,7 @@ using report::State;
 
 /// These keep the document to some 40 kB, so that fetching it twice a second takes under 100 kB/s.
 constexpr std::size_t alarms_of_all_areas = 40;
-constexpr std::size_t most_loops = 60;
+constexpr std::size_t most_loops = 50;
 
 /// A loop is as well as its worst flow. A flow of an area that has never answered is `unknown`.
 class JoinedLoops {
