@@ -26,6 +26,8 @@ public:
                 const std::string& key);
     /// A client may have chosen the `detail`. Without a `key`, the row is this gateway's alone.
     void refuse(Instant now, const std::string& who, std::string_view detail, std::string key = {});
+    /// A key that no other entry has.
+    std::string own_key();
 
     /// `can_store` is whether two working disks are in reach.
     void tick(Instant now, bool can_store);
@@ -48,7 +50,6 @@ private:
 
     void store(Instant now, Unconfirmed& batch);
     void write_counts(Instant now, Instant begun_by);
-    std::string own_key();
 
     const GatewayConfig& config_;
     const PlantClock& clock_;

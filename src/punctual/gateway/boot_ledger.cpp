@@ -12,11 +12,17 @@ int group_of(Address node) { return number(node) / nodes_per_note; }
 
 }  // namespace
 
-BootLedger::BootLedger(Instant now, const Notes& notes, BatchLog& log) : log_(log) {
+std::vector<wire::BootCount> boot_counts_in(const Notes& notes) {
+    std::vector<wire::BootCount> counts;
     for (auto note = notes.lower_bound(prefix); note != notes.end() && note->first.starts_with(prefix); ++note) {
         const auto group = from_note<wire::BootCounts>(note->second).value_or(wire::BootCounts{});
-        for (const wire::BootCount& boot : group.counts) keep(now, boot);
+        counts.insert(counts.end(), group.counts.begin(), group.counts.end());
     }
+    return counts;
+}
+
+BootLedger::BootLedger(Instant now, const Notes& notes, BatchLog& log) : log_(log) {
+    for (const wire::BootCount& boot : boot_counts_in(notes)) keep(now, boot);
     changed_groups_.clear();
 }
 

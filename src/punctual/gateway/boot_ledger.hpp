@@ -13,6 +13,9 @@ namespace punctual {
 /// A serial has room for no more blocks than this.
 inline bool in_range(const wire::BootCount& boot) { return boot.count < ~Serial{0} / serial_block; }
 
+/// The records in a store's notes.
+std::vector<wire::BootCount> boot_counts_in(const Notes& notes);
+
 /// The highest boot count that each node of the plant is known to have reached, and in which life. It shows when a
 /// node's counter has gone back: another life of it then has a count that is no higher.
 class BootLedger {

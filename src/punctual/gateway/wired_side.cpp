@@ -370,8 +370,12 @@ void WiredSide::revoke(Instant now, const std::vector<std::string>& names) {
 
 void WiredSide::record(Instant now, wire::AuditEvent event, const std::string& who, const std::string& detail) {
     AuditTrail& audit = parts_->audit;
-    event == wire::AuditEvent::refusal ? audit.refuse(now, who, detail)
-                                       : audit.record(now, event, who, {detail}, detail);
+    if (event == wire::AuditEvent::refusal) {
+        audit.refuse(now, who, detail);
+    } else {
+        // All gateways tell of one restore in the same words.
+        audit.record(now, event, who, {detail}, event == wire::AuditEvent::restore ? detail : audit.own_key());
+    }
     parts_->advance(now);
 }
 

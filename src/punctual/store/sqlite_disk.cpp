@@ -21,6 +21,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t listing_page_bytes = 1 << 20;
+/// A query of history waits for one such page at most.
+constexpr std::size_t copy_page_bytes = 256 << 10;
 /// Another store on the same full disk may give up room just after this one has found none.
 constexpr int most_opening_misses = 4;
 constexpr const char* file_name = "store.sqlite";
@@ -399,6 +401,71 @@ std::optional<Buffer> DiskReader::note(const std::string& name) {
         if (!error.is_damage()) throw;
     }
     return found;
+}
+
+CopyPage DiskReader::read_page(CopyPage::Place from) try {
+    sql::Database& database = connection_->database;
+    const std::unique_ptr<sql::Database, void (*)(sql::Database*)> ending(&database,
+                                                                          [](auto* open) { open->roll_back(); });
+    database.execute("BEGIN");
+    CopyPage page;
+    std::size_t page_bytes = 0;
+    const auto take = [&](std::vector<CopyPage::Row>& rows, std::uint64_t& next, std::uint64_t key, ByteView bytes) {
+        rows.push_back({key, {bytes.begin(), bytes.end()}});
+        next = std::max(next, key) + 1;
+        page_bytes += sizeof(key) + bytes.size();
+        return page_bytes < copy_page_bytes;
+    };
+    connection_->scan(from.entry, connection_->end(),
+                      std::bind_front(take, std::ref(page.entries), std::ref(from.entry)));
+    try {
+        const auto take_index = [&](const sql::Statement& row) {
+            return take(page.index, from.index_key, row.number_at(0), row.bytes_at(1));
+        };
+        if (page_bytes < copy_page_bytes) {
+            sql::Statement(database, "SELECT key, offsets FROM flow_index WHERE key >= ? ORDER BY 1")
+                .for_each_while(take_index, std::uint64_t{from.index_key});
+        }
+    } catch (const sql::Error& error) {
+        // A damaged index is as good as none.
+        if (!error.is_damage()) throw;
+    }
+    if (page_bytes >= copy_page_bytes) {
+        page.next = from;
+        return page;
+    }
+    for (auto& [name, bytes] : notes_in(database)) page.notes.push_back({name, std::move(bytes)});
+    page.version = version_of(database);
+    return page;
+} catch (const std::runtime_error& error) {
+    return {.failure = error.what()};
+}
+
+struct DiskCopy::Connection {
+    sql::Database database;
+};
+
+DiskCopy::DiskCopy(const fs::path& folder) {
+    net::make_private_folder(folder);
+    erase_disk(folder);
+    connection_ = std::make_unique<Connection>(Connection{{file_in(folder), sql::Database::Access::write}});
+    connection_->database.execute(
+        fmt::format("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; BEGIN; {}", schema));
+}
+
+DiskCopy::~DiskCopy() = default;
+
+void DiskCopy::add(const CopyPage& page) {
+    sql::Database& database = connection_->database;
+    for (const auto& [table, rows] : {std::pair{"entries", &page.entries}, {"flow_index", &page.index}}) {
+        sql::Statement insert(database,
+                              fmt::format("INSERT OR REPLACE INTO {} VALUES (?, coalesce(?, x''))", table).c_str());
+        for (const CopyPage::Row& row : *rows) insert.run(row.key, view(row.bytes));
+    }
+    if (page.next) return;
+    sql::Statement insert(database, "INSERT INTO notes VALUES (?, coalesce(?, x''))");
+    for (const CopyPage::Note& note : page.notes) insert.run(note.name, view(note.bytes));
+    database.execute(fmt::format("PRAGMA user_version = {}; COMMIT;", page.version));
 }
 
 void DiskReader::copy_to(const fs::path& to) {

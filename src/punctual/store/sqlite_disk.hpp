@@ -9,6 +9,7 @@
 #include "punctual/gateway/stored_messages.hpp"
 #include "punctual/net/files.hpp"
 #include "punctual/net/machine_clock.hpp"
+#include "punctual/store/copy_page.hpp"
 
 // A gateway's disk as a SQLite database in a folder of its own. Every call here blocks.
 namespace punctual {
@@ -65,8 +66,24 @@ public:
     bool for_each_entry(const std::function<void(ByteView)>& visit);
     /// Nothing if it is absent or among damaged pages.
     std::optional<std::vector<std::uint8_t>> note(const std::string& name);
+    /// Leaves out the entries that can't be read, as a restored gateway would find them. It does not throw.
+    CopyPage read_page(CopyPage::Place from);
     /// Makes a store in the folder `to`, in place of any that is there, as this one is at one instant.
     void copy_to(const std::filesystem::path& to);
+
+private:
+    struct Connection;
+    std::unique_ptr<Connection> connection_;
+};
+
+/// Makes a store of another's pages, in place of any that the folder has. It is whole once the last page has been
+/// added, and is not synced. Every call throws if the disk fails.
+class DiskCopy {
+public:
+    explicit DiskCopy(const std::filesystem::path& folder);
+    ~DiskCopy();
+
+    void add(const CopyPage& page);
 
 private:
     struct Connection;

@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "punctual/store/sqlite_disk.hpp"
+#include "punctual/wire/codec.hpp"
 
 namespace punctual {
 
@@ -82,6 +83,14 @@ struct SqliteStore::Parts {
         return reader->read(read);
     }
 
+    CopyPage read_page(CopyPage::Place from) try {
+        const std::scoped_lock lock(reader_mutex);
+        if (!reader) reader.emplace(folder);
+        return reader->read_page(from);
+    } catch (const std::runtime_error& error) {
+        return {.failure = error.what()};
+    }
+
     std::filesystem::path folder;
     std::filesystem::path witness_file;
     std::function<void(Answer)> post;
@@ -133,6 +142,15 @@ void SqliteStore::read(const StoreRead& read) {
     if (!parts_) return;
     asio::post(parts_->reading, [&parts = *parts_, read] {
         parts.post([entries = parts.read(read)](Instant now, StoreHost& host) { host.on_read(now, entries); });
+    });
+}
+
+void SqliteStore::read_page(CopyPage::Place from, std::function<void(Buffer, std::optional<CopyPage::Place>)> answer) {
+    if (!parts_) return;
+    asio::post(parts_->reading, [&parts = *parts_, from, answer = std::move(answer)] {
+        const CopyPage page = parts.read_page(from);
+        parts.post([answer, bytes = std::make_shared<Buffer>(encoded(page)), next = page.next](
+                       Instant /*now*/, StoreHost& /*host*/) { answer(std::move(*bytes), next); });
     });
 }
 

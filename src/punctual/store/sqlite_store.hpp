@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "punctual/gateway/store.hpp"
+#include "punctual/store/copy_page.hpp"
 
 namespace punctual {
 
@@ -34,6 +35,9 @@ public:
     [[nodiscard]] bool short_of_room() const override;
     [[nodiscard]] bool has_room_to_spare() const override;
     [[nodiscard]] LogPosition emptied_to() const override;
+
+    /// For a backup: `answer` gets the page, encoded, and where the next begins. It comes as an `Answer` does.
+    void read_page(CopyPage::Place from, std::function<void(Buffer, std::optional<CopyPage::Place>)> answer);
 
     /// Ready when every read and write so far has ended, and true unless the last write failed. Not after `close`.
     [[nodiscard]] std::future<bool> probe();

@@ -7,6 +7,7 @@
 
 #include "punctual/core/lineage.hpp"
 #include "punctual/host/entropy.hpp"
+#include "punctual/host/setup_file.hpp"
 #include "punctual/live/gateway/succession.hpp"
 #include "punctual/live/provisioning/folder_mark.hpp"
 #include "punctual/live/provisioning/revoked_list.hpp"
@@ -68,6 +69,12 @@ void keep_place(const fs::path& file, const Buffer& place) {
     } catch (const std::system_error&) {
         return;  // The next start joins afresh.
     }
+}
+
+std::optional<RestoredFile> read_restored(const fs::path& folder) try {
+    return host::read_setup<RestoredFile>(folder / RestoredFile::name);
+} catch (const std::runtime_error&) {
+    return std::nullopt;
 }
 
 /// The revoked clients of the state folder that this gateway's folder is in, if it is in one.
@@ -253,6 +260,7 @@ void GatewayNode::count(Tally& tally) {
     follow_secrets();
     follow_folder();
     keep_mark();
+    finish_restore();
 }
 
 void GatewayNode::follow_folder() {
@@ -296,6 +304,11 @@ void GatewayNode::doubt_revocations() {
         gateway_.revoke(waker_.clock().now(), {names->begin(), names->end()});
         unsure = false;
     }
+    restored_ = read_restored(folder_);
+    if (restored_) {
+        unsure_file_.remove();
+        unsure = false;
+    }
     if (unsure) unsure_file_.make();
     // A drill waits for nobody, but keeps the file for the day that it becomes the real plant.
     gateway_.set_unsure(!credential_.is_drill && (unsure || unsure_file_.was_there()));
@@ -312,6 +325,15 @@ void GatewayNode::read_revocations() {
         list_trouble_ =
             fmt::format("it turns away only the clients that it knew of, or that its peers name: {}", error.what());
     }
+}
+
+void GatewayNode::finish_restore() {
+    if (!restored_ || gateway_.revoked().folder != wire::Folder::own) return;
+    const RestoredFile restored = *std::exchange(restored_, std::nullopt);
+    waker_.enter([&](Instant now) { gateway_.record(now, wire::AuditEvent::restore, restored.who, restored.detail); });
+    // It must not vouch for a later copy of this folder.
+    std::error_code stays;
+    fs::remove(folder_ / RestoredFile::name, stays);
 }
 
 void GatewayNode::keep_mark() {
@@ -370,6 +392,11 @@ void GatewayNode::post(SqliteStore::Answer answer) {
 
 void GatewayNode::admit(std::unique_ptr<net::Link> link) {
     const net::Identity peer = link->peer().value();
+    if (peer.rights == net::Rights::authority && peer.name.starts_with(backup_role)) {
+        const std::string detail = fmt::format("the store of {}", name_);
+        waker_.enter([&](Instant now) { gateway_.record(now, wire::AuditEvent::backup, peer.name, detail); });
+        return backups_.accept(std::move(link));
+    }
     if (peer.rights == net::Rights::air || peer.rights == net::Rights::device_host)
         return record_refusal(peer.name, "turned away: its certificate is for the air");
     if (peer.rights != net::Rights::gateway || may_be_a_gateway(gateway_.directory(), peer.address, peer.returns))

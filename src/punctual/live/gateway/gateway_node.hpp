@@ -9,8 +9,10 @@
 #include "punctual/live/gateway/gateway_process.hpp"
 #include "punctual/live/gateway/job_thread.hpp"
 #include "punctual/live/gateway/metrics.hpp"
+#include "punctual/live/gateway/restored_file.hpp"
 #include "punctual/live/gateway/secrets_keeper.hpp"
 #include "punctual/live/gateway/setup_watch.hpp"
+#include "punctual/live/gateway/store_sender.hpp"
 #include "punctual/live/gateway/unsure_file.hpp"
 #include "punctual/live/process/supervisor_link.hpp"
 #include "punctual/live/provisioning/gateway_setup.hpp"
@@ -64,6 +66,7 @@ private:
     void follow_secrets();
     void doubt_revocations();
     void read_revocations();
+    void finish_restore();
     void keep_mark();
     void read_limit();
     void report_disk();
@@ -80,7 +83,8 @@ private:
     SetupWatch setup_;
     SecretsKeeper secrets_;
     UnsureFile unsure_file_{folder_};
-    std::string list_trouble_;  ///< Why its list of revoked clients can't be read.
+    std::optional<RestoredFile> restored_;  ///< Until the gateway has heard its peers.
+    std::string list_trouble_;              ///< Why its list of revoked clients can't be read.
     std::string limit_trouble_;
     std::set<std::string> turned_away_;
     bool putting_away_ = false;
@@ -91,6 +95,7 @@ private:
     host::LinkWire wire_;
     client::GatewayDialer peers_;
     SqliteStore store_;
+    StoreSender backups_{store_};
     host::RemoteRadios radios_;
     // After all that may fail to open: a start that has raised the counter counts as a life.
     host::BootCounterFile boot_file_;

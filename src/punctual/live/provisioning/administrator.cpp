@@ -25,24 +25,24 @@ constexpr Duration short_patience = 2s;
 constexpr Duration long_patience = 30s;
 
 /// For the audit trail, such as "administrator alice@eng-1". Whoever has the authority could give any name.
-std::string administrators_name() {
+std::string name_with_user(std::string_view role) {
     constexpr std::size_t most_bytes = 64;
     std::array<char, most_bytes> host{};
     gethostname(host.data(), host.size() - 1);
     const passwd* user = getpwuid(getuid());  // NOLINT(concurrency-mt-unsafe): no other thread asks for users.
     const std::string name =
-        fmt::format("administrator {}@{}", user != nullptr ? user->pw_name : std::to_string(getuid()), host.data())
+        fmt::format("{} {}@{}", role, user != nullptr ? user->pw_name : std::to_string(getuid()), host.data())
             .substr(0, most_bytes);
-    return flaw_in_text(name).empty() ? name : "administrator";
+    return flaw_in_text(name).empty() ? name : std::string(role);
 }
 
 }  // namespace
 
-client::Access access_with_authority(const StateFolder& state) {
+client::Access access_with_authority(const StateFolder& state, std::string_view role) {
     const Path file = state.root / client::addresses_file;
     // Any client that the folder has may have been revoked since it was backed up. This one is never written down.
     net::Credential credential =
-        net::issue({net::read_file(state.authority())}, {administrators_name(), net::Rights::authority});
+        net::issue({net::read_file(state.authority())}, {name_with_user(role), net::Rights::authority});
     credential.is_drill = is_drill(state);
     return {exists(file) ? client::read_addresses(file) : client::Addresses{}, std::move(credential)};
 }

@@ -14,8 +14,8 @@ struct Confirmations {
     bool by_majority = false;
 };
 
-/// A credential with the rights of the state folder's authority.
-client::Access access_with_authority(const StateFolder& state);
+/// A credential with the rights of the state folder's authority. Its name is the `role`, the user and the host.
+client::Access access_with_authority(const StateFolder& state, std::string_view role = "administrator");
 
 /// Reads and writes the gateways' lists and revoked clients, with the authority of a state folder. Its calls run the
 /// loop, and wait for as long as gateways keep answering.

@@ -6,6 +6,8 @@
 namespace punctual::live {
 
 void note_origin(const StateFolder& state, const Path& plant_folder);
+/// Empty if none was noted.
+[[nodiscard]] Path origin_of(const StateFolder& state);
 [[nodiscard]] bool has_origin(const StateFolder& state, const Path& plant_folder);
 
 }  // namespace punctual::live

@@ -80,12 +80,15 @@ void note_settings(const StateFolder& state, const Path& plant_folder, const std
     net::write_private_file(state.root / StartedSettings::file, host::setup_text(started));
 }
 
-std::vector<Channel> channels_to_apply(const StateFolder& state, const Path& plant_folder) {
+std::vector<std::string> started_overrides(const StateFolder& state) {
     const Path file = state.root / StartedSettings::file;
-    const StartedSettings started = exists(file) ? host::read_setup<StartedSettings>(file) : StartedSettings{};
+    return (exists(file) ? host::read_setup<StartedSettings>(file) : StartedSettings{}).overrides;
+}
+
+std::vector<Channel> channels_to_apply(const StateFolder& state, const Path& plant_folder) {
     Plant plant;
     Mistakes mistakes;
-    read_settings(plant_folder, started.overrides, plant, mistakes);
+    read_settings(plant_folder, started_overrides(state), plant, mistakes);
     mistakes.throw_if_any();
     return plant.radio.hardware.channels;
 }

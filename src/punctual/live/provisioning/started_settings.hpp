@@ -19,6 +19,9 @@ std::vector<Channel> first_channels(const StateFolder& state, const GatewayLists
 void note_settings(const StateFolder& state, const Path& plant_folder, const std::vector<std::string>& overrides,
                    Duration running_for);
 
+/// The `overrides` of the last `note_settings`.
+std::vector<std::string> started_overrides(const StateFolder& state);
+
 /// A line for each setting that has been edited since the plant's start, such as "radio.channels: [11, 12] -> [15,
 /// 20]". `loaded` is the plant in `plant_folder`.
 std::vector<std::string> edited_settings(const StateFolder& state, const Path& plant_folder, const Plant& loaded,

@@ -94,7 +94,8 @@ void keep_plant_id(const StateFolder& state) { net::write_private_file(state.roo
 net::Descriptor lock_for_change(const StateFolder& state) {
     net::Descriptor file = net::open_file(state.root / "apply.lock", O_RDWR | O_CREAT);
     if (!net::try_lock(file))
-        throw BadInput("another `punctual apply` is changing this plant, or a `punctual renew` is");
+        throw BadInput(
+            "another `punctual apply` is changing this plant, or a `renew`, `backup` or `restore` is at work");
     return file;
 }
 

@@ -1,0 +1,57 @@
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include "punctual/cli/command.hpp"
+#include "punctual/live/backup/restore.hpp"
+
+namespace punctual::cli {
+namespace {
+
+class RestoreCommand final : public Command {
+public:
+    void declare(Arguments& arguments) override {
+        arguments.add("BACKUP", settings_.backup, "A folder from `punctual backup`").required();
+        arguments.add("PLANT", settings_.plant_folder, "The plant's folder. A new one gets the backup's files")
+            .required();
+        arguments.add("--state", settings_.state, "The state folder to make, or the plant's own if it has survived")
+            .called("DIR");
+        arguments.add("--addresses", addresses_, "Where the air and the gateways are to listen. Default: as before")
+            .called("FILE");
+        arguments.flag("--drill", settings_.is_drill,
+                       "Make a copy to try out, which the real plant takes no notice of");
+    }
+
+    ExitStatus run() override {
+        umask(S_IRWXG | S_IRWXO);
+        if (addresses_) settings_.addresses = client::read_addresses(*addresses_);
+        const live::Restored restored = live::restore(settings_);
+        const std::string state = restored.state.root.string();
+        const std::string begun = to_the_second(restored.manifest.begun);
+        fmt::print("{} has {} as of {}.\n", state, settings_.is_drill ? "a drill of the plant" : "the plant", begun);
+        for (const auto& [gateway, why] : restored.manifest.missing)
+            fmt::print("The backup lacks the store of {}, which starts empty.\n", gateway);
+        if (!restored.edits.empty())
+            fmt::print("The plant's files differ from its last lists:\n  {}\n", fmt::join(restored.edits, "\n  "));
+        if (!settings_.is_drill) {
+            fmt::print(
+                "Later revocations and renewals count only if they were made on this machine. Repeat any others.\n");
+        }
+        if (restored.is_on_one_machine) {
+            fmt::print("Start it with: punctual run {:?} --state {:?}\n", settings_.plant_folder.string(), state);
+        } else {
+            fmt::print(
+                "Copy each of gateways/NAME/ to an empty folder on its machine, and start it. Other parts that have "
+                "survived\nneed only addresses.toml, and only if the addresses have changed.\n");
+        }
+        return ExitStatus::ok;
+    }
+
+private:
+    live::RestoreSettings settings_;
+    std::optional<live::Path> addresses_;
+};
+
+const Registration<RestoreCommand> restore_command{"restore", "Bring a plant back from a backup, or rehearse that"};
+
+}  // namespace
+}  // namespace punctual::cli

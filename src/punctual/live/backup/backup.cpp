@@ -1,0 +1,112 @@
+#include "punctual/live/backup/backup.hpp"
+
+#include <fmt/format.h>
+
+#include <array>
+
+#include "punctual/live/backup/fetch_stores.hpp"
+#include "punctual/live/gateway/restored_file.hpp"
+#include "punctual/live/provisioning/consult.hpp"
+#include "punctual/live/provisioning/folder_mark.hpp"
+#include "punctual/live/provisioning/plant_numbers.hpp"
+#include "punctual/live/provisioning/provision.hpp"
+#include "punctual/live/provisioning/revoked_list.hpp"
+#include "punctual/live/provisioning/started_settings.hpp"
+
+namespace punctual::live {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Whether the file speaks of one run, or of the very folder that it is in, so that an old copy of it would mislead.
+bool is_of_the_moment(const Path& file) {
+    constexpr std::array extensions{".lock", ".mark",   ".note",    ".room",    ".draft",
+                                    ".seen", ".unsure", ".outcome", ".obstacle"};
+    constexpr std::array<std::string_view, 3> names{"place", "dialled", RestoredFile::name};
+    return std::ranges::count(extensions, file.extension()) + std::ranges::count(names, file.filename().native()) > 0;
+}
+
+void copy_state(const StateFolder& state, const StateFolder& copy) {
+    for (fs::recursive_directory_iterator entry(state.root, fs::directory_options::follow_directory_symlink), end;
+         entry != end; ++entry) {
+        const Path& path = entry->path();
+        const bool is_disk = path.filename() == disk_folder && path.parent_path().parent_path() == state.gateways();
+        if (is_disk || path == state.scratch() || path == state.root / "removed") entry.disable_recursion_pending();
+        try {
+            if (entry->is_regular_file() && !is_of_the_moment(path))
+                copy_private_file(path, copy.root / path.lexically_relative(state.root));
+        } catch (const fs::filesystem_error&) {
+            // A running part's draft comes and goes.
+            if (exists(path)) throw;
+        }
+    }
+}
+
+/// Those at the top of the folder, and any traces within it. Returns why they can't be loaded, or nothing.
+std::string copy_plant_files(const Path& from, const std::vector<std::string>& overrides, const Path& to) {
+    for (const fs::directory_entry& entry : fs::directory_iterator(from)) {
+        if (entry.is_regular_file()) copy_private_file(entry, to / entry.path().filename());
+    }
+    try {
+        const RadioSettings radio = load_plant(from, overrides).radio;
+        for (const auto& trace : {radio.links, radio.noise_trace}) {
+            const Path inner = trace.value_or(from).lexically_normal().lexically_relative(from.lexically_normal());
+            if (inner.has_parent_path() && *inner.begin() != ".." && !exists(to / inner))
+                copy_private_file(from / inner, to / inner);
+        }
+        return {};
+    } catch (const BadInput& error) {
+        return error.what();
+    }
+}
+
+/// Also brings the gateways' revoked names, keys and lists into the state folder.
+client::Addresses listed_gateways(const StateFolder& state) {
+    net::Loop loop;
+    const GatewayLists lists = Administrator(loop, state).read(known_numbering(state).directory);
+    client::Addresses addresses;
+    follow_lists(addresses, learn(state, lists).directory, state);
+    return addresses;
+}
+
+}  // namespace
+
+void mark_as_copy(const Path& gateway_folder) {
+    net::make_private_folder(gateway_folder);
+    write_folder_mark(gateway_folder, {.folder = wire::Folder::copied});
+}
+
+BackupReport back_up(const StateFolder& given, const Path& plant_folder, const Path& to, double bytes_per_s) {
+    const StateFolder state{fs::canonical(given.root)};
+    require_provisioned(state);
+    if (!is_absent_or_empty(to))
+        throw BadInput(fmt::format("{} is there already: name a new or empty folder", to.string()));
+    if (*weakly_canonical(absolute(to)).lexically_relative(state.root).begin() != "..")
+        throw BadInput(fmt::format("{} is inside the state folder: name another", to.string()));
+    if (!exists(plant_folder / "plant.toml")) {
+        throw BadInput(fmt::format("the plant's files are no longer in {}: name their folder first, and give --state",
+                                   plant_folder.string()));
+    }
+    const net::Descriptor lock = lock_for_change(state);
+    Draft draft;
+    draft.add(to);
+    net::make_private_folder(to);
+    const StateFolder copy{to / state_in_backup};
+    Manifest manifest{net::utc_now()};
+    BackupReport report{.flaw_in_files =
+                            copy_plant_files(plant_folder, started_overrides(state), to / plant_in_backup)};
+
+    const client::Addresses gateways = listed_gateways(state);
+    report.missing = manifest.missing = fetch_stores(state, gateways, copy, bytes_per_s);
+    report.stores = gateways.gateways.size() - report.missing.size();
+    // The state folder comes last, so that it knows all that the stores do.
+    if (report.stores > 0) learn_revoked(state);
+    copy_state(state, copy);
+    for (const auto& [name, endpoint] : gateways.gateways) mark_as_copy(copy.gateway(name));
+    add_revoked(copy.root / revoked_file, revoked_clients(state));
+    report.bytes = seal_backup(to, std::move(manifest));
+    draft.keep();
+    return report;
+}
+
+}  // namespace punctual::live

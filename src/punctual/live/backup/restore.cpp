@@ -1,0 +1,196 @@
+#include "punctual/live/backup/restore.hpp"
+
+#include <fmt/format.h>
+
+#include <list>
+
+#include "punctual/core/membership.hpp"
+#include "punctual/gateway/boot_ledger.hpp"
+#include "punctual/gateway/directory_keeper.hpp"
+#include "punctual/host/boot_counter_file.hpp"
+#include "punctual/host/setup_file.hpp"
+#include "punctual/live/backup/backup.hpp"
+#include "punctual/live/gateway/restored_file.hpp"
+#include "punctual/live/provisioning/consult.hpp"
+#include "punctual/live/provisioning/founding.hpp"
+#include "punctual/live/provisioning/lists_in_force.hpp"
+#include "punctual/live/provisioning/origin.hpp"
+#include "punctual/live/provisioning/original.hpp"
+#include "punctual/live/provisioning/plant_numbers.hpp"
+#include "punctual/live/provisioning/provision.hpp"
+#include "punctual/live/provisioning/revoked_list.hpp"
+#include "punctual/live/provisioning/started_settings.hpp"
+#include "punctual/store/sqlite_disk.hpp"
+#include "punctual/wire/difference.hpp"
+
+namespace punctual::live {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// No node uses up its boot counts faster for long: the busiest gateway takes one in 14 s, and a flow of 1 ms in 16 s.
+constexpr Duration least_time_for_a_count = 10s;
+constexpr Duration time_to_answer = 3s;
+
+/// Two plants with one set of keys would each take the other's work for its own.
+void refuse_running_plant(const StateFolder& saved, const std::optional<client::Addresses>& other) {
+    net::Loop loop;
+    client::Access access = access_with_authority(saved);
+    std::list<net::Connector> connectors;
+    std::list<std::unique_ptr<net::Pending>> calls;
+    std::size_t failed = 0;
+    std::string running;
+    for (const client::Addresses& addresses :
+         {client::Addresses(access.addresses), other.value_or(client::Addresses{})}) {
+        access.addresses = addresses;
+        for (const auto& [name, endpoint] : addresses.gateways) {
+            const auto on_answer = [&, at = fmt::format("{} answers at {}", name, to_string(endpoint))](
+                                       std::unique_ptr<net::Link> link, const std::string& /*failure*/) {
+                link ? void(running = at) : void(++failed);
+            };
+            connectors.push_back(gateway_connector(loop, access, name));
+            calls.push_back(connectors.back()(on_answer));
+        }
+    }
+    loop.run_until([&] { return !running.empty() || failed == calls.size(); }, time_to_answer);
+    if (running.empty()) return;
+    throw BadInput(
+        fmt::format("the plant still runs: {}. To rehearse, give --drill. A gateway that has lost its disk needs no "
+                    "backup, since the others fill it. To go back to the backup, stop every gateway first",
+                    running));
+}
+
+/// Copies the backup's files below `part` to the same places below `to`.
+void copy_part(const RestoreSettings& settings, const Manifest& manifest, const Path& part, const Path& to) {
+    for (const auto& [name, crc] : manifest.files) {
+        const Path inner = Path(name).lexically_relative(part);
+        if (*inner.begin() != "..") copy_private_file(settings.backup / name, to / inner);
+    }
+}
+
+/// A state folder that has outlived its gateways knows more than the backup's.
+void add_stores(const RestoreSettings& settings, const Manifest& manifest, const StateFolder& state, Draft& draft) {
+    const StateFolder saved{settings.backup / state_in_backup};
+    const bool is_own =
+        exists(state.plant_key()) && net::read_file(state.plant_key()) == net::read_file(saved.plant_key());
+    if (!is_own || settings.is_drill || is_drill(state)) {
+        throw BadInput(
+            fmt::format("{} is in use: name a new folder for the plant, or another with --state", state.root.string()));
+    }
+    for (const std::string& gateway : gateway_names(known_numbering(state).directory)) {
+        const Path disk = state.gateway(gateway) / disk_folder;
+        if (!is_absent_or_empty(disk)) {
+            throw BadInput(
+                fmt::format("{} may have later history than the backup. If you do want to go back, move "
+                            "every gateway's disk folder away first",
+                            disk.string()));
+        }
+    }
+    for (const std::string& gateway : gateway_names(known_numbering(state).directory)) {
+        const Path disk = state.gateway(gateway) / disk_folder;
+        mark_as_copy(state.gateway(gateway));
+        draft.add(disk);
+        copy_part(settings, manifest, StateFolder{state_in_backup}.gateway(gateway) / disk_folder, disk);
+    }
+}
+
+client::Addresses free_loopback_ports(const Directory& lists) {
+    std::list<net::PortReservation> held;
+    client::Addresses addresses{held.emplace_back().endpoint()};
+    for (const std::string& gateway : gateway_names(lists))
+        addresses.gateways[gateway] = held.emplace_back().endpoint();
+    return addresses;
+}
+
+/// The nodes have run on since the backup, and their counters and the gateways' record of those would go back together.
+void raise_boot_counts(const StateFolder& state, const Directory& lists, Duration age) {
+    std::map<Address, std::uint64_t> known;
+    for (const std::string& gateway : gateway_names(lists)) {
+        for (const wire::BootCount& boot : boot_counts_in(read_contents(state.gateway(gateway) / disk_folder).notes))
+            known[boot.node] = std::max(known[boot.node], boot.count);
+    }
+    const std::uint64_t margin = boot_margin + std::max(age, 0us) / least_time_for_a_count;
+    for (const DeviceEntry& node : lists.devices) {
+        const Path folder = node.role == Role::gateway ? state.gateway(node.name) : state.devices();
+        const Path counter = host::boot_counter_path(folder, node.address);
+        if (const std::uint64_t count = std::max(known[node.address], host::read_boot_count(counter)); count > 0)
+            host::BootCounterFile(counter).write(count + margin);
+    }
+}
+
+std::uint64_t stored_version(const StateFolder& state, const Directory& lists) {
+    std::uint64_t newest = 0;
+    for (const std::string& gateway : gateway_names(lists))
+        newest = std::max(newest, lists_in(read_contents(state.gateway(gateway) / disk_folder).notes).version);
+    return newest;
+}
+
+/// Does what `run` does before it starts a plant that has been stopped.
+std::vector<std::string> provision_again(const StateFolder& state, const RestoreSettings& settings, Plant& plant) {
+    Numbering before = known_numbering(state);
+    // A controller may have revoked a device since the backup. The stores have its earlier changes.
+    if (const Directory seen = lists_seen_in_force(state);
+        seen.version > std::max(before.directory.version, stored_version(state, before.directory)))
+        save_numbering(state, before = catch_up(before, seen));
+    client::Addresses addresses =
+        settings.addresses.value_or(settings.is_drill ? free_loopback_ports(plant.directory)
+                                                      : client::read_addresses(state.root / client::addresses_file));
+    note_founded(state);
+    const Running running = consult_gateways(state, {plant, addresses, gateway_names(plant.directory), true});
+    std::vector<std::string> edits = hold_back(state, running, plant, addresses);
+    provision(state, plant, addresses);
+    close_trial(state);
+    for (const Difference& edit : differences(before.directory, plant.directory)) edits.push_back(to_text(edit));
+    return edits;
+}
+
+}  // namespace
+
+Restored restore(const RestoreSettings& settings) {
+    const Manifest manifest = open_backup(settings.backup);
+    if (!settings.is_drill) refuse_running_plant({settings.backup / state_in_backup}, settings.addresses);
+    Draft draft;
+    if (is_absent_or_empty(settings.plant_folder)) {
+        draft.add(settings.plant_folder);
+        copy_part(settings, manifest, plant_in_backup, settings.plant_folder);
+    }
+    const Path root = settings.state.value_or(usual_state_folder(settings.plant_folder).root);
+    const bool is_new = is_absent_or_empty(root);
+    if (is_new) draft.add(root);
+    const StateLease lease({root});
+    const StateFolder& state = lease.folder();
+    const net::Descriptor lock = lock_for_change(state);
+    if (is_new) {
+        // First, so that not even a restore that is cut short can pass for the real plant.
+        if (settings.is_drill) net::write_private_file(state.root / drill_file, "");
+        copy_part(settings, manifest, state_in_backup, state.root);
+    } else {
+        add_stores(settings, manifest, state, draft);
+    }
+    if (const auto original = find_original(state)) {
+        throw BadInput(
+            fmt::format("this plant's state folder is still there. To keep it, give --state {0}. To do "
+                        "without it, rename or delete {0}. To rehearse, give --drill",
+                        original->root.string()));
+    }
+
+    const std::vector<std::string> overrides = started_overrides(state);
+    Plant plant = load_plant(settings.plant_folder, overrides);
+    Restored restored{state, manifest, true, provision_again(state, settings, plant)};
+    note_origin(state, settings.plant_folder);
+    note_settings(state, settings.plant_folder, overrides, 0s);
+    keep_revoked_copy(state);
+    raise_boot_counts(state, plant.directory, net::utc_now() - manifest.begun);
+    const RestoredFile voucher{
+        net::identity_of(access_with_authority(state).credential).name,
+        fmt::format("{}the backup of {}, restored at {}", settings.is_drill ? "a drill with " : "",
+                    to_the_second(manifest.begun), to_the_second(net::utc_now()))};
+    for (const auto& [gateway, endpoint] : client::read_addresses(state.root / client::addresses_file).gateways) {
+        net::write_private_file(state.gateway(gateway) / RestoredFile::name, host::setup_text(voucher));
+        restored.is_on_one_machine &= endpoint.host == net::loopback;
+    }
+    draft.keep();
+    return restored;
+}
+
+}  // namespace punctual::live

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "punctual/live/backup/manifest.hpp"
+
+namespace punctual::live {
+
+struct RestoreSettings {
+    Path backup;
+    Path plant_folder;  ///< If it is new or empty, it gets the backup's files. Otherwise its own are used.
+    /// The default is the plant folder's usual one. If that is this plant's and has no store, only stores are added.
+    std::optional<Path> state;
+    /// The default is the backup's, and for a drill free ports on loopback.
+    std::optional<client::Addresses> addresses;
+    bool is_drill = false;
+};
+
+struct Restored {
+    StateFolder state;
+    Manifest manifest;
+    bool is_on_one_machine = false;
+    /// How the plant's files change the lists that the state folder had, and what they ask for in vain.
+    std::vector<std::string> edits;
+};
+
+/// Makes a state folder whose parts need only be started. Throws BadInput, having kept none of its work, if the backup
+/// is damaged, if anything would be overwritten, or if the plant still runs and this is no drill.
+Restored restore(const RestoreSettings& settings);
+
+}  // namespace punctual::live
