@@ -42,6 +42,12 @@ Entries are history rows of a new kind under a flow number that nobody has, so t
 - **One of those failures was a real fault.** A row that was written before the gateway's first tick shared a segment with the rows of the last start. With the clocks a month back, repair then declined 4,556 of 45,000 readings as too old.
   Rows now wait until the clock has been compared with a peer's, or for 2 s.
 - **"A change costs the wires little."** Each gateway that `apply` reaches first writes the whole difference. With 2,000 new devices and six of twelve gateways reached at once, the wires carried 63 times the lists' size, against 24 allowed before. That is kept: the other way is for gateways to wait for each other's rows, and lose the order above.
+- **"The last to write a gateway's folder is the author."** A gateway may read `revoked.txt` or new lists from its folder before the administrator's message comes, and so named the folder. Now `--revoke` tells the gateways first, and a gateway names the `apply` that is linked to it.
+
+## The trial
+
+A model that had not written it tried each right on the pilot, a standby with only `--command` under a frozen and a killed controller, and changes while a gateway was frozen or had lost its disk. No row was missing or misdated.
+It found one client's repeats counted once by each gateway, and three misleading messages. A caller whom each gateway turns away still makes a row at each.
 
 ## What it does not do
 

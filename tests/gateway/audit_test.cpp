@@ -239,6 +239,13 @@ TEST(Audit, WheneverItsGatewayIsLostAChangeThatLivesOnHasItsEntry) {
     EXPECT_GT(changes, 10);
 }
 
+TEST(Audit, RefusalsThatAClientReportsToEveryGatewayAreCountedOnce) {
+    Room room({});
+    for (std::uint64_t number = 0; number < 3; ++number) room.send_to_all(wire::OwnRefusal{number, "no"});
+    room.run_for(AuditTrail::counting_time + 1s);
+    EXPECT_THAT(room.trail(AuditEvent::refusal), ElementsAre("ann: no", ::testing::StartsWith("ann: 2 more since")));
+}
+
 TEST(Audit, AnEntryOutlastsAFloodOfRefusalsWhileNoDiskWorks) {
     Room room({});
     Cluster& cluster = room.cluster;

@@ -57,27 +57,28 @@ void AuditTrail::refuse(Instant now, const std::string& who, std::string_view de
     Refusals& count = counts_.try_emplace(who, Refusals{now}).first->second;
     const std::string text = harmless(detail);
     if (const auto known = count.repeats.find(text); known != count.repeats.end()) {
-        ++known->second;
+        ++known->second.count;
     } else if (count.repeats.size() == most_kinds) {
         ++count.of_other_kinds;
     } else {
-        count.repeats[text] = 0;
-        record(now, wire::AuditEvent::refusal, who, {text}, key.empty() ? own_key() : std::move(key));
+        if (key.empty()) key = own_key();
+        count.repeats[text] = {key};
+        record(now, wire::AuditEvent::refusal, who, {text}, key);
     }
 }
 
 void AuditTrail::write_counts(Instant now, Instant begun_by) {
     std::erase_if(counts_, [&](const auto& each) {
-        const auto& [who, count] = each;
+        const Refusals& count = each.second;
         if (count.since > begun_by) return false;
         const std::string since = to_the_second(clock_.utc(count.since));
-        std::vector<std::string> details;
-        for (const auto& [detail, repeats] : count.repeats) {
-            if (repeats > 0) details.push_back(fmt::format("{} more since {}: {}", repeats, since, detail));
-        }
-        if (count.of_other_kinds > 0)
-            details.push_back(fmt::format("{} more since {}: of other kinds", count.of_other_kinds, since));
-        record(now, wire::AuditEvent::refusal, who, details, own_key());
+        const auto write = [&](const Repeats& repeats, std::string_view detail) {
+            if (repeats.count == 0) return;
+            const std::string text = fmt::format("{} more since {}: {}", repeats.count, since, detail);
+            record(now, wire::AuditEvent::refusal, each.first, {text}, repeats.key + " again");
+        };
+        for (const auto& [detail, repeats] : count.repeats) write(repeats, detail);
+        write({own_key(), count.of_other_kinds}, "of other kinds");
         return true;
     });
 }

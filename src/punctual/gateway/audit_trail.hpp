@@ -42,9 +42,13 @@ private:
         UtcTime made;  ///< The same by the clock that has dated the rows.
         std::optional<Instant> stored_at;
     };
+    struct Repeats {
+        std::string key;  ///< Of the first, so that the counts merge as it does.
+        std::uint64_t count = 0;
+    };
     struct Refusals {
         Instant since;
-        std::map<std::string, std::uint64_t> repeats;  ///< By detail.
+        std::map<std::string, Repeats> repeats;  ///< By detail.
         std::uint64_t of_other_kinds = 0;
     };
 
