@@ -65,6 +65,36 @@ TEST_F(PlansAfterFaults, KeepADeviceThatJoinsWhileANewHopKeyIsOnItsWay) {
     EXPECT_TRUE(held(newcomer, 31s, 60s));
 }
 
+// Each turn revokes a spare repeater and changes another flow, so the new plan has other slots and another key.
+TEST_F(PlansAfterFaults, SilenceNoBystanderAsTheyStart) {
+    constexpr int turns = 25;
+    constexpr Duration turn = 6s;
+    gateway(0, 0);
+    gateway(1, 0);
+    gateway(0, 1);
+    std::vector<FlowId> sensors;
+    sensors.reserve(8);
+    for (int place = 0; place < 8; ++place)
+        sensors.push_back(flow(0.8 + 0.02 * place, 0.95 - 0.02 * place, fast_reading));
+    flow(0, -0.5, reading);
+    for (int spare = 0; spare < turns; ++spare) repeater(0, -0.5);
+    sim::Simulation& simulation = begin(23s + turns * turn);
+    Directory changed = trial.plant.directory;
+    for (int place = 0; place < turns; ++place) {
+        run_until(20s + place * turn);
+        ++changed.version;
+        changed.devices.pop_back();
+        changed.flows.back().spec.min_period -= 1ms;
+        simulation.controller().act([&](ControlPort& port) { port.propose(changed); });
+    }
+    end();
+    double silences = 0;
+    for (Duration at = 20s; at < 20s + turns * turn; at += 500ms)
+        silences += least_arrived(sensors, at, at + 500ms) == 0 ? 1 : 0;
+    std::printf("SILENT %.0f\n", silences);  // T
+    expect_on_most_seeds(silences, {}, {.right = 0, .at_worst = 0});
+}
+
 class LastGateway : public Story, public testing::WithParamInterface<int> {};
 
 TEST_P(LastGateway, DiesAfterItHasGivenItsPeersTheTimeButNotThePlans) {

@@ -7,6 +7,8 @@ namespace {
 constexpr int patience_cycles = 15;
 /// Pieces of plans queue for a few windows. Four in five of their tries fail when they contend, and spoil other slots.
 constexpr int piece_patience_cycles = 60;
+/// A notice is soon followed by the switch, after which its receiver would not be listening in this node's slots.
+constexpr int notice_patience_cycles = 5;
 constexpr int most_tries = 2 * failures_to_break;
 
 }  // namespace
@@ -19,7 +21,9 @@ bool ParcelQueue::Held::may_take(const LinkState& link) const {
 bool ParcelQueue::push(Instant now, const Parcel& parcel, std::span<const LinkState> links, const Timing& timing) {
     const std::size_t bits = encoded_bits(parcel);
     const bool is_piece = parcel.direction == Direction::down && bytes_for(bits) > small_parcel_bytes;
-    const Held held{parcel, now, now + (is_piece ? piece_patience_cycles : patience_cycles) * timing.cycle(), 1 + bits};
+    const bool is_notice = parcel.useless_at != NetworkTime::max();
+    const int cycles = is_notice ? notice_patience_cycles : is_piece ? piece_patience_cycles : patience_cycles;
+    const Held held{parcel, now, now + cycles * timing.cycle(), 1 + bits};
     const std::size_t bytes = bytes_for(data_overhead_bits + held.bits);
     const auto has_room = [&](const LinkState& link) {
         const bool rests = link.is_broken() && now < link.retry_at() && !parcel.keeps_to_slots;

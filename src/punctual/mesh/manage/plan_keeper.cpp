@@ -17,7 +17,8 @@ static_assert(notice_bytes == SealedNotice::static_capacity);
 constexpr std::int64_t cycles_to_pass_on = 5;
 /// After its switch a node must contend to tell a child, which spoils slots of the new plan.
 constexpr std::int64_t cycles_for_stragglers = 10;
-/// A cell whose gateway is dead is reached by contention, often over weak links.
+/// A cell whose gateway is dead is reached by contention, often over weak links. The top of a tree keeps trying
+/// as long, since no other neighbour may tell its children, and each leads a whole branch.
 constexpr std::int64_t cycles_for_orphans = 45;
 /// Four beacons of each node repeat a notice.
 constexpr std::int64_t cycles_in_beacons = 512;
@@ -233,7 +234,7 @@ void PlanKeeper::pass_on(const Notice& notice, const Key& hop_key, std::int64_t 
     // A dead gateway's cell is entered at its edge, and its own links carry the notice on from there.
     const bool is_orphan = is_late || (next != nullptr && next->sealed.is_orphan);
     if (held != nullptr && is_orphan) tell(held->above, cycles_for_stragglers);
-    if (held != nullptr) tell(held->below, cycles_for_stragglers);
+    if (held != nullptr) tell(held->below, held->above.empty() ? cycles_for_orphans : cycles_for_stragglers);
     if (held == nullptr && next != nullptr && next->sealed.absent) tell(next->below, cycles_for_orphans);
 }
 
