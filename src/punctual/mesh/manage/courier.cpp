@@ -176,6 +176,7 @@ void Courier::on_asked(Instant now, Address device) {
 
 void Courier::on_traffic(Instant now, std::size_t body_bytes) {
     traffic_.add(now, to_ms(timing_.frame_time(body_bytes)));
+    surge_.on_frame(now, body_bytes);
 }
 
 double Courier::fullness(Instant now) const {
@@ -367,7 +368,8 @@ bool Courier::awaits_relay(Instant now, const std::set<Delivery>& queue, Address
 
 void Courier::serve(Instant now, Branch& branch, Need need) {
     const bool is_beside_a_plan = !view_.deployment.layout().regions.empty();
-    const double pace = paces.at(need).calm * std::pow(paces.at(need).full / paces.at(need).calm, fullness(now));
+    const double busy = std::max(fullness(now), need == standing_by ? surge_.at(now) : 0);
+    const double pace = paces.at(need).calm * std::pow(paces.at(need).full / paces.at(need).calm, busy);
     if (branch.pieces.empty()) {
         if (is_beside_a_plan && !has_credit(now, branch)) return void(branch.rests_until = now + timing_.cycle() / 2);
         std::set<Delivery>& queue = branch.queues.at(need);

@@ -7,6 +7,7 @@
 #include "punctual/core/fading_rate.hpp"
 #include "punctual/core/random.hpp"
 #include "punctual/mesh/manage/plant_view.hpp"
+#include "punctual/mesh/manage/surge.hpp"
 
 namespace punctual::mesh {
 
@@ -88,6 +89,7 @@ private:
     Timing timing_;
     Random random_;
     FadingRate traffic_;  ///< How many radios' time it takes.
+    Surge surge_;
     std::map<Address, Branch> branches_;
     /// The neighbour through which a device was last tried in place of its parent. Those behind it go that way too.
     std::map<Address, Address> bypasses_;

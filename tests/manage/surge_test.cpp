@@ -1,0 +1,23 @@
+#include "punctual/mesh/manage/surge.hpp"
+
+#include <gtest/gtest.h>
+
+namespace punctual::mesh::surge_test {
+namespace {
+
+TEST(Surge, ShowsAnAlarmUntilThatHasLastedForManyMinutes) {
+    Surge surge;
+    Instant now;
+    const auto after = [&](Duration time, std::size_t frame_bytes) {
+        for (const Instant end = now + time; now < end; now += 10ms) surge.on_frame(now, frame_bytes);
+        return surge.at(now);
+    };
+    EXPECT_EQ(after(20s, 20), 0);
+    EXPECT_EQ(after(2s, 50), 1);
+    EXPECT_EQ(after(2min, 50), 1);
+    EXPECT_EQ(after(20min, 50), 0);
+    EXPECT_EQ(after(5s, 20), 0);
+}
+
+}  // namespace
+}  // namespace punctual::mesh::surge_test
