@@ -27,8 +27,8 @@ struct Fitted {
         /// A gateway's radio that also sends commands keeps a gap for them, within these shares of a cycle.
         double least_gap_share = 0.18;
         double most_gap_share = 0.6;
-        /// Commands come in bunches, and those that a lone radio's gap can't hold spoil its appointments. On Marrowind
-        /// they spoilt one in five (journal/mesh-one-radio.md).
+        /// Commands come in bunches, which a lone radio that may not pre-empt must hold in its gaps. With less, a skid
+        /// gains 0.15 of its share and loses up to 0.3 of priority 0's (journal/mesh-one-radio.md).
         double lone_gap_slack = 1.35;
     } demand;
 

@@ -60,8 +60,12 @@ bool fit(const std::vector<Share>& shares, std::vector<int> gaps) {
 class Appointer {
 public:
     explicit Appointer(Draft& draft) : draft_(draft), sizes_(draft.sizes) {
-        for (const ValveDemand& valve : draft.demand.valves)
-            largest_command_bits_ = std::max(largest_command_bits_, valve.needs.largest_bits);
+        std::vector<int> commands;
+        for (const ValveDemand& valve : draft.demand.valves) commands.push_back(valve.needs.largest_bits);
+        if (commands.empty()) return;
+        std::ranges::sort(commands);
+        largest_command_bits_ = commands.back();
+        median_command_bits_ = commands[commands.size() / 2];
     }
 
     void run() {
@@ -90,34 +94,47 @@ public:
     }
 
 private:
-    [[nodiscard]] int stretch_for(const DraftRadio& radio) const {
-        return std::max(sizes_.window() + sizes_.window_slot(essential_bits(radio), Direction::up),
+    [[nodiscard]] int stretch_for(int upward_bits) const {
+        return std::max(sizes_.window() + sizes_.window_slot(upward_bits, Direction::up),
                         sizes_.slot(largest_command_bits_));
     }
+    [[nodiscard]] int stretch_for(const DraftRadio& radio) const { return stretch_for(essential_bits(radio)); }
 
     void keep_stretches(const GatewayRoles& gateway) {
         const auto radios = draft_.model.radios_of(gateway.node);
+        const int full_slot = sizes_.slot(SlotSizes::most_bits);
         int least = 0;
-        for (const RadioIndex radio : radios) least = std::max(least, stretch_for(draft_.radios[radio]));
+        for (const RadioIndex radio : radios) {
+            // Children that each have a full slot need no window for their longest messages.
+            const DraftRadio& own = draft_.radios[radio];
+            const bool all_have_slots =
+                gateway.full &&
+                std::ssize(own.children) <= std::lround(gateway.appointed_share * cycle_ticks) / full_slot;
+            least = std::max(least, all_have_slots ? stretch_for(SlotSizes::parcel_bits) : stretch_for(own));
+        }
         const int length = std::max(static_cast<int>(std::lround((1 - gateway.appointed_share) * cycle_ticks)), least);
         // A window can overlap two appointments of each other radio. If those could take every channel, all the
         // radios pause together. Otherwise they take turns, so that a command waits less for a gap.
         const bool together =
             draft_.model.band().size() <= 2 * std::min<std::size_t>(gateway.appointed_radios, radios.size() - 1);
         const bool has_spare_radio = gateway.appointed_radios < radios.size();
-        // A full gateway's gap is halved, if each part holds a command. Fewer of them then have to pre-empt.
-        const int full_slot = sizes_.slot(SlotSizes::most_bits);
-        const int half_the_slots = (cycle_ticks - length) / full_slot / 2 * full_slot;
-        int second = std::min(length / 2, length - least);
-        if (!gateway.full || largest_command_bits_ == 0 || second < sizes_.slot(largest_command_bits_)) second = 0;
+        // The first gap is the stretch, which holds any command. Each further one must hold most valves' commands.
+        const int room_for_more = median_command_bits_ > 0 ? (length - least) / sizes_.slot(median_command_bits_) : 0;
+        const int gaps = std::min(1 + room_for_more, gateway.most_gaps);
+        const int further = gaps > 1 ? std::min(length / gaps, (length - least) / (gaps - 1)) : 0;
+        const int stretch = length - (gaps - 1) * further;
+        const int slots = (cycle_ticks - length) / full_slot;
         const int first = static_cast<int>(draft_.random.below(cycle_ticks));
         for (const RadioIndex radio : radios) {
             if (has_spare_radio && !together && radio != radios.back()) continue;
             const int turn = together ? 0 : static_cast<int>((radio - gateway.node) * cycle_ticks / radios.size());
             Calendar& calendar = draft_.radios[radio].calendar;
-            const int start = first + (second > 0 ? turn / 2 : turn);
-            calendar.keep_stretch(start, length - second, sizes_.window());
-            calendar.book(start + length - second + half_the_slots, second, Booking::kept);
+            const int start = first + turn / gaps;
+            calendar.keep_stretch(start, stretch, sizes_.window());
+            for (int gap = 1; gap < gaps; ++gap) {
+                const int before = stretch + (gap - 1) * further + gap * slots / gaps * full_slot;
+                calendar.book(start + before, further, Booking::kept);
+            }
         }
     }
 
@@ -390,6 +407,7 @@ private:
     const Fitted::Appointments& fitted_ = draft_.fitted.appointments;
     const SlotSizes& sizes_;
     int largest_command_bits_ = 0;
+    int median_command_bits_ = 0;
     CollisionCosts costs_{};
 };
 

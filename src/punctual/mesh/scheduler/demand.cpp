@@ -21,6 +21,9 @@ constexpr int form_change_bits = 6;
 
 /// With more receiving radios, the first ring of relays fills before the gateway does.
 constexpr std::size_t most_radios_when_full = 2;
+/// Of a gateway's time, for appointments: see `GatewayRoles::may_pre_empt`.
+constexpr double least_share_to_pre_empt = 0.6;
+constexpr double tries_per_command = 1.15;
 
 Message message_of(Kind kind, std::size_t payload_bytes) {
     Message message{.kind = kind};
@@ -149,13 +152,21 @@ GatewayRoles roles_of(RadioIndex node, std::size_t radios, double readings, doub
     const std::size_t appointed = radios - spared;
     const bool full =
         appointed <= most_radios_when_full && readings > fitted.full_share * static_cast<double>(appointed);
-    // What full slots leave over would only be cut into short ones.
+    if (spared > 0) return {node, appointed, full};
+
     const double slot_share = static_cast<double>(sizes.slot(SlotSizes::most_bits)) / cycle_ticks;
-    const double for_commands =
-        full && radios == 1 ? fitted.lone_gap_slack * commands : commands / static_cast<double>(radios);
-    double gap = std::clamp(for_commands, fitted.least_gap_share, fitted.most_gap_share);
-    if (full) gap += std::fmod(1 - gap, slot_share);
-    return {node, appointed, full, spared == 0 ? 1 - gap : 1};
+    const auto share_beside = [&](double lone_slack) {
+        const double for_commands = (full && radios == 1 ? lone_slack : 1) * commands / static_cast<double>(radios);
+        const double share = 1 - std::clamp(for_commands, fitted.least_gap_share, fitted.most_gap_share);
+        // What full slots leave over would only be cut into short ones.
+        return full ? share - std::fmod(share, slot_share) : share;
+    };
+    const double share = share_beside(tries_per_command);
+    // Long gaps hold more, since frames of any length can follow each other.
+    if (share < least_share_to_pre_empt)
+        return {node, appointed, full, share_beside(fitted.lone_gap_slack), full ? 2 : 1, false};
+    // A gap after each slot keeps the wait short, so that few commands have to pre-empt.
+    return {node, appointed, full, share, full ? static_cast<int>(std::lround(share / slot_share)) : 1};
 }
 
 }  // namespace

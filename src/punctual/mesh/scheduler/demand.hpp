@@ -62,6 +62,9 @@ struct GatewayRoles {
     bool full = false;
     /// The share of those radios' time that appointments may take.
     double appointed_share = 1;
+    int most_gaps = 1;  ///< Into which the rest of such a radio's time may be cut, for commands.
+    /// If not, it has so many commands that pre-empting would leave no way up for their own receipts.
+    bool may_pre_empt = true;
 };
 
 struct Demand {

@@ -30,10 +30,6 @@ constexpr float short_window_cost = 0.3F;
 constexpr float most_command_cost = 3;
 constexpr float most_reading_cost = 1.5F;
 
-/// A gateway with less time for appointments has so many commands that pre-empting would leave no way up for their
-/// own receipts. Its windows keep to its gaps.
-constexpr double least_share_to_pre_empt = 0.6;
-
 constexpr float any_cost = std::numeric_limits<float>::infinity();
 
 /// What each start offers between one radio of the sender and one of the receiver.
@@ -101,8 +97,7 @@ private:
         const PerTick<int> at_a_price =
             down ? receiver.ticks_until({Booking::sending}) : sender.ticks_until({Booking::receiving});
         const int full = sizes_.window_slot(SlotSizes::most_bits, link_.direction());
-        const bool keeps_to_gaps =
-            !at_any_price_ && draft_.is_gateway(from) && draft_.roles(from).appointed_share < least_share_to_pre_empt;
+        const bool keeps_to_gaps = !at_any_price_ && draft_.is_gateway(from) && !draft_.roles(from).may_pre_empt;
         const int pause = sizes_.pause();
         const int window = sizes_.window();
         for (int start = 0; start < cycle_ticks; ++start) {
