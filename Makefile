@@ -45,6 +45,7 @@ ctest: test-programs
 	$(CTEST) -j $(PLACES) --test-dir build
 
 test-programs: test-packages configure
+	tools/install-opcua
 	cmake --build build -j $(JOBS) -- -k 0
 
 # After `make test`, keeps the times of its slow tests, by which a new build folder starts the longest first.

@@ -16,11 +16,11 @@ set_target_properties(python_module PROPERTIES OUTPUT_NAME _native LIBRARY_OUTPU
 # Bindings only pass calls on, and compile far sooner so.
 set_source_files_properties(module.cpp records.cpp PROPERTIES COMPILE_OPTIONS -O1)
 
-file(GLOB sources CONFIGURE_DEPENDS punctual/*.py punctual/*.pyi punctual/py.typed)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.py *.pyi *.typed)
 foreach(source IN LISTS sources)
-    cmake_path(GET source FILENAME name)
-    configure_file(${source} ${package}/${name} COPYONLY)
+    configure_file(${source} ${PROJECT_BINARY_DIR}/python/${source} COPYONLY)
+    cmake_path(GET source PARENT_PATH folder)
+    install(FILES ${source} DESTINATION lib/python3/dist-packages/${folder})
 endforeach()
 
 install(TARGETS python_module DESTINATION lib/python3/dist-packages/punctual)
-install(FILES ${sources} DESTINATION lib/python3/dist-packages/punctual)

@@ -340,6 +340,10 @@ PYBIND11_MODULE(_native, module) {
         .def("close_valve", &on_valve<&Connection::close_valve>)
         .def("take_over", &on_valve<&Connection::take_over>)
         .def("send", send, py::keep_alive<0, 1>())
+        .def("report_refusal",
+             [](Session& session, const std::string& detail) {
+                 perform(session, [&](Connection& to) { to.plant.report_refusal(detail); });
+             })
         .def("history", history);
 }
 

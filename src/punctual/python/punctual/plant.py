@@ -128,6 +128,11 @@ class Plant:
                        end: datetime | None = None) -> Iterator[StoredStatus]:
         return self._rows(flow, RowKind.status, start, end)
 
+    def report_refusal(self, detail: str) -> None:
+        """For a server that has turned a caller of its own away. The words go into the audit trail."""
+        for session in self._sessions:
+            session.report_refusal(detail)
+
     def _listed(self) -> Sequence[_native.Session]:
         """The sessions, once each has had its chance to get its lists."""
         return self._sessions
@@ -144,15 +149,20 @@ class Plant:
             session.subscribe(own, wanted)
 
     def _rows(self, flow: str, kind: RowKind, start: datetime | None, end: datetime | None) -> Iterator[Any]:
+        incomplete = ""
+        for rows, doubt in self._pages(flow, kind, start, end):
+            incomplete = incomplete or doubt
+            yield from rows
+        if incomplete:
+            raise IncompleteHistory(incomplete)
+
+    def _pages(self, flow: str, kind: RowKind, start: datetime | None, end: datetime | None,
+               serial: int | None = 0) -> Iterator[tuple[list[Any], str]]:
+        """The rows from `serial` on, each page with the reason why some may be missing."""
         span = microseconds(start), microseconds(end)
         if start and end and start > end:
             raise ValueError("start is later than end")
         session, bare = self._locate(flow, NameKind.past_flow)
-        serial: int | None = 0
-        incomplete = ""
         while serial is not None:
             rows, serial, doubt = session.history(bare, kind, *span, serial)
-            incomplete = incomplete or doubt
-            yield from rows
-        if incomplete:
-            raise IncompleteHistory(f"{session.area}: {incomplete}" if session.area else incomplete)
+            yield rows, f"{session.area}: {doubt}" if doubt and session.area else doubt

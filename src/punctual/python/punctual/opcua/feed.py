@@ -1,0 +1,100 @@
+"""Takes the plant's events in time, and hands them to the nodes as fast as the server can."""
+import asyncio
+import threading
+import time
+from collections import deque
+from contextlib import suppress
+
+from .._native import Reading
+from ..plant import Event, Plant
+from ..records import FailSafe, FlowStatus, PlantChange
+from .nodes import Nodes
+from .tags import NOTHING, Sample, Tag
+
+TURN_S = 0.02
+# Once readings have waited this long, only each flow's latest is served.
+LONGEST_WAIT_S = 0.2
+REVIEW_S = 0.1
+
+
+class Feed:
+    def __init__(self, plant: Plant, nodes: Nodes) -> None:
+        self._plant = plant
+        self._nodes = nodes
+        self._subscribed: set[str] = set()
+        self._waiting: deque[Event] = deque()
+        self._failed_safe: set[str] = set()
+
+    async def start(self) -> None:
+        await self._follow_lists()
+        threading.Thread(target=self._take, daemon=True).start()
+
+    def _take(self) -> None:
+        """A reading that is not taken within its deadline is lost, so this thread does nothing else."""
+        with suppress(ConnectionError):
+            for event in self._plant.events():
+                self._waiting.append(event)
+
+    async def run(self) -> None:
+        turn_at = review_at = time.monotonic()
+        while True:
+            await asyncio.sleep(TURN_S)
+            is_behind = time.monotonic() - turn_at > LONGEST_WAIT_S
+            turn_at = time.monotonic()
+            await self._serve([self._waiting.popleft() for _ in range(len(self._waiting))], is_behind)
+            if turn_at >= review_at:
+                review_at = turn_at + REVIEW_S
+                self._review_fail_safes()
+                await self._nodes.publish_codes()
+
+    async def _serve(self, events: list[Event], is_behind: bool) -> None:
+        latest = {event.flow: event for event in events if isinstance(event, Reading)} if is_behind else {}
+        skipped = set()
+        for event in events:
+            if isinstance(event, PlantChange):
+                await self._follow_lists()
+            elif (tag := self._nodes.tags.get(getattr(event, "flow", ""))) is None:
+                continue
+            elif isinstance(event, Reading):
+                if latest.get(tag.flow.name, event) is not event:
+                    skipped.add(tag.flow.name)
+                    continue
+                tag.sample = _sample_of(event, tag)
+                await self._nodes.publish(tag, tag.flow.name in skipped)
+            elif isinstance(event, FlowStatus):
+                tag.status = event
+                await self._nodes.publish_status(tag)
+            elif isinstance(event, FailSafe) and self._has_failed_safe(event.flow):
+                self._failed_safe.add(event.flow)
+                tag.sample = Sample(event.values, event.time, "fail_safe")
+                await self._nodes.publish(tag)
+
+    async def _follow_lists(self) -> None:
+        flows = self._plant.flows()
+        await self._nodes.follow(flows)
+        self._subscribed &= self._nodes.tags.keys()
+        if added := self._nodes.tags.keys() - self._subscribed:
+            # If the lists have changed again, another PlantChange is on its way.
+            with suppress(ValueError):
+                self._plant.subscribe(*added)
+                self._subscribed |= added
+
+    def _has_failed_safe(self, flow: str) -> bool:
+        try:
+            return self._plant.status(flow).failed_safe
+        except ValueError:
+            return False
+
+    def _review_fail_safes(self) -> None:
+        """No event says that a valve has obeyed another controller."""
+        for flow in [flow for flow in self._failed_safe if not self._has_failed_safe(flow)]:
+            self._failed_safe.remove(flow)
+            if (tag := self._nodes.tags.get(flow)) and tag.sample.quality == "fail_safe":
+                tag.sample = NOTHING
+
+
+def _sample_of(reading: Reading, tag: Tag) -> Sample:
+    sampled = time.monotonic() - reading.age
+    quality = "fault" if reading.fault else "good" if reading.state == "admitted" else "degraded"
+    period, deadline = tag.flow.period, tag.flow.deadline
+    return Sample(reading.values, reading.time, quality, sampled + period + deadline, sampled + 3 * period + deadline)

@@ -1,0 +1,45 @@
+"""Which changes a monitored item reports, by OPC 10000-4.
+
+asyncua's own rule lets a deadband swallow a change of status, and lets a value creep through one unreported.
+Nor does it say when an item's queue has overflowed.
+"""
+from dataclasses import replace
+from typing import Any
+
+from asyncua import ua
+from asyncua.server.monitored_item_service import MonitoredItemService
+
+from .tags import OVERFLOW
+
+
+def is_news(last: ua.DataValue | None, value: ua.DataValue, wanted: Any) -> bool:
+    """`last` is what was last reported, and `wanted` the item's filter. A deadband in percent counts as none."""
+    if last is None or (last.StatusCode.value ^ value.StatusCode.value) >> 16:
+        return True
+    trigger = getattr(wanted, "Trigger", ua.DataChangeTrigger.StatusValue)
+    if trigger == ua.DataChangeTrigger.Status:
+        return False
+    before, after = last.Value.Value, value.Value.Value
+    if getattr(wanted, "DeadbandType", None) == ua.DeadbandType.Absolute and isinstance(after, int | float):
+        return not abs(after - before) <= wanted.DeadbandValue
+    return bool(before != after or (trigger == ua.DataChangeTrigger.StatusValueTimestamp
+                                    and last.SourceTimestamp != value.SourceTimestamp))
+
+
+class Monitoring(MonitoredItemService):
+    async def datachange_callback(self, handle: int, value: ua.DataValue, error: ua.StatusCode | None = None) -> None:
+        number = self._monitored_datachange[handle]
+        item = self._monitored_items[number]
+        if item.mode == ua.MonitoringMode.Disabled:
+            item.mvalue.current_dvalue = None
+            return
+        if not is_news(item.mvalue.current_dvalue, value, item.filter):
+            return
+        item.mvalue.current_dvalue = value
+        queue = self.isub._triggered_datachanges.get(number, ())
+        overflows = 1 < item.queue_size <= len(queue)
+        await self.isub.enqueue_datachange_event(number, ua.MonitoredItemNotification(item.client_handle, value),
+                                                 item.queue_size)
+        if overflows:
+            oldest = queue[0].Value
+            queue[0].Value = replace(oldest, StatusCode=ua.StatusCode(oldest.StatusCode.value | OVERFLOW))

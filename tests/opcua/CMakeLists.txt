@@ -1,0 +1,1 @@
+punctual_python_tests(opcua REAL_TIME TIMEOUT 300 IMPORTS live)
