@@ -70,7 +70,8 @@ TEST_P(AtEveryHop, OnlyACommandWhoseBoundFitsMayPreempt) {
         for (FarWindow& window : sketch.link(from, from + 1, Use::down).windows) window.clear_length = 0;
         rig.start(sketch.plan);
         run_to_tick(rig, 0);
-        rig.send(from, valve, {fits ? 200ms : 18ms, 3, 0, Kind::command});
+        // The shorter leaves time to arrive, but not for the retries that its q needs.
+        rig.send(from, valve, {fits ? 200ms : 18ms - static_cast<int>(from / 2) * 10ms, 3, 0, Kind::command});
         rig.run_for(300ms);
         EXPECT_EQ(rig.sent.back().copies, fits ? 1 : 0);
         EXPECT_EQ(rig.drops(from, DropReason::no_bound_fits), fits ? 0 : 1);
@@ -86,7 +87,7 @@ TEST_P(AtEveryHop, ARetryMayPreemptOnlyWhileItsBoundStillFits) {
     run_to_tick(rig, 0);
     // The hop is deaf for its first cycle's windows. The next cycle's would be in time, but with no time for retries.
     rig.schedule({.lasts = 21ms, .what = event::Loss{.drop = 1, .devices = {from + 1}}});
-    rig.send(from, valve, {37ms + static_cast<int>(2 - from) * 6ms, 1, 0, Kind::command});
+    rig.send(from, valve, {37ms + static_cast<int>(2 - from) * 6ms, 3, 0, Kind::command});
     rig.run_for(4ms);
     EXPECT_EQ(rig.drops(from, DropReason::no_bound_fits), 0);
     rig.run_for(300ms);

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "punctual/core/random.hpp"
-#include "punctual/mesh/forward/delay_meter.hpp"
+#include "punctual/mesh/forward/delay_curve.hpp"
 
 namespace punctual::mesh::path_delay_test {
 namespace {
@@ -68,7 +68,7 @@ TEST(DelayMeter, BoundsPathsOfAnyShape) {
                 meter.add(start, delay);
                 total += delay;
             }
-            sum = sum + meter.delay(start + 200ms);
+            sum = sum + meter.chances(start + 200ms).as_setbacks();
         }
         for (const double q : q_classes) {
             const Duration bound = chances(sum).bound(q).value_or(1h);
@@ -82,21 +82,59 @@ TEST(DelayMeter, BoundsPathsOfAnyShape) {
 TEST(DelayMeter, RemembersRetriesThroughAQuietTime) {
     DelayMeter meter = meter_of(1);
     feed(meter, start, 60s, 10);
-    EXPECT_NEAR(chances(meter.delay(start + 70s)).over(0us), 0.09, 0.015);
+    EXPECT_NEAR(chances(meter.chances(start + 70s).as_setbacks()).over(0us), 0.09, 0.015);
 }
 
 TEST(DelayMeter, FollowsAHopThatGetsMuchWorseWithinASecond) {
     DelayMeter meter = meter_of(1);
     feed(meter, start, 60s, 100);
     feed(meter, start + 60s, 1s, 1);
-    EXPECT_GT(chances(meter.delay(start + 61s)).over(0us), 0.15);
+    EXPECT_GT(chances(meter.chances(start + 61s).as_setbacks()).over(0us), 0.15);
 }
 
 TEST(DelayMeter, ForgetsAnOutageAltogether) {
     DelayMeter meter = meter_of(1);
     for (int message = 0; message < 20; ++message) meter.add(start, 900ms);
-    EXPECT_FALSE(chances(meter.delay(start + 1s)).bound(0.9));
-    EXPECT_EQ(chances(meter.delay(start + 9s)).bound(0.999), 0us);
+    EXPECT_FALSE(chances(meter.chances(start + 1s).as_setbacks()).bound(0.9));
+    EXPECT_EQ(chances(meter.chances(start + 9s).as_setbacks()).bound(0.999), 0us);
+}
+
+TEST(DelayCurve, BoundsPathsOfAnyShapeClosely) {
+    Random random(1);
+    double ratios = 0;
+    for (int path = 0; path < 100; ++path) {
+        std::vector<Duration> totals(20'000);
+        DelayCurve beyond;
+        std::optional<CurveSum> sum;
+        for (std::uint32_t hop = random.below(8); hop < 8; ++hop) {
+            const double failure = 0.4 * random.uniform() * random.uniform();
+            const Duration gap = random.between(1ms, 6ms);
+            const Duration first = random.between(1ms, 3ms);
+            DelayMeter meter({.first = first}, cycle / 8);
+            for (Duration& total : totals) {
+                Duration delay = first + random.between({}, gap);
+                while (random.chance(failure)) delay += gap;
+                meter.add(start, delay);
+                total += delay;
+            }
+            beyond = sum.emplace(meter.chances(start), beyond).curve();
+        }
+        std::ranges::sort(totals);
+        for (const double q : {0.5, 0.9, 0.99, 0.999}) {
+            const Duration quantile = totals.at(static_cast<std::size_t>(q * 20'000));
+            // A delay counts as in the middle of its bin, which is a millisecond wide.
+            EXPECT_GE(sum->bound(q).value() + 600us, quantile) << "path " << path << " at " << q;
+            EXPECT_GE(sum->chebyshev_bound(q).value() + 600us, quantile) << "path " << path << " at " << q;
+            if (q == 0.99) ratios += to_ms(sum->bound(q).value()) / to_ms(quantile);
+        }
+    }
+    EXPECT_LT(ratios / 100, 1.15);
+}
+
+TEST(DelayCurve, DropsComeOffWhatMayBeLate) {
+    const CurveSum sum(DelayMeter({.first = 2ms}, cycle / 8).chances(start), {{1, 2, 3, 4, 5, 6}, 0.02F});
+    EXPECT_NEAR(to_ms(sum.bound(0.95).value()), 2 + 4, 0.6);
+    EXPECT_FALSE(sum.bound(0.99));
 }
 
 TEST(UnansweredTries, NearlyHalfHaveArrivedWhereAllFramesAreLostAlike) {

@@ -61,6 +61,7 @@ void BoundsUp::on_plan(bool is_whole) {
         const double in_time = 1 - (1 - planned_success(link.plan)) / std::sqrt(static_cast<double>(chances));
         const Duration gap = std::min(delays.back() - delays.front(), steps_per_cycle * step());
         hop.meter.set_plan({.gap = gap, .success = static_cast<float>(in_time)}, step());
+        hop.read_at = Instant::min();
     }
 }
 
@@ -113,8 +114,12 @@ PathDelay BoundsUp::planned_beyond(const LinkState& link) const {
 }
 
 PathDelay BoundsUp::excess(Instant now, const LinkState& link) const {
-    return hops_.at(place_of(link.plan.neighbour)).meter.delay(now) +
-           PathDelay{from_ms(hop_toll(now, guard_, link).mean)} +
+    const Hop& hop = hops_.at(place_of(link.plan.neighbour));
+    if (now >= hop.read_at + DelayMeter::tick) {
+        hop.read_at = now;
+        hop.delay = hop.meter.chances(now).as_setbacks();
+    }
+    return hop.delay + PathDelay{hop_toll(now, guard_, link)} +
            (now < link.news_at + news_life ? link.news.excess : planned_beyond(link));
 }
 
@@ -155,7 +160,7 @@ PathReport BoundsUp::assess(Instant now, const WaysUp::Way& way, Duration wait, 
     PathReport report{.bound = bound(hop, chances, flow.q), .hops = link.plan.hops, .via = link.plan.neighbour};
     const auto fits = [&](const std::optional<Duration>& time) { return time && *time <= flow.deadline; };
     if (fits(report.bound)) return report;
-    const LateChances idle(hop.meter.planned() + planned_beyond(link), step());
+    const LateChances idle(hop.meter.plan().delay(step()) + planned_beyond(link), step());
     report.strict_verdict = !fits(bound(hop, idle, flow.q)) ? Verdict::path_too_slow
                             : ways_.success < weak_success  ? Verdict::weak_link
                                                             : Verdict::busy_relay;

@@ -52,7 +52,9 @@ private:
         std::array<Duration, 11> longest{};
         DelayMeter meter;  ///< Of the excess from failed and missed tries. Waits for room are in `Backlog`.
         UnansweredTries unanswered;
-        /// The path's setbacks as they last were, and their bounds. Slots are chosen far more often than those change.
+        /// Slots are chosen far more often than these change: the meter's word, and the path's setbacks and bounds.
+        mutable Instant read_at = Instant::min();
+        mutable PathDelay delay;
         mutable std::optional<PathDelay::Rates> rates;
         mutable ClassBounds bounds;
     };

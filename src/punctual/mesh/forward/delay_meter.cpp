@@ -10,10 +10,10 @@ namespace {
 /// The plan's word counts as this many samples. With fewer, one retry would decide a quiet hop's bound.
 constexpr float plan_weight = 16;
 /// Drops are taken over this many more messages than there were, so that one does not decide a quiet hop's bound.
+/// Several count for as much as they prove.
 constexpr float undropped_weight = 32;
 /// After so many failures a sender takes another way.
 constexpr int most_planned_retries = 3;
-constexpr Duration meter_tick = 125ms;
 /// What a tick leaves of the counts: they last for about 16 s and 2 s.
 constexpr float long_run_kept = 1 - 1.0F / 128;
 constexpr float lately_kept = 1 - 1.0F / 16;
@@ -48,46 +48,60 @@ PathDelay PlannedHop::delay(Duration step) const {
     return PathDelay::covering(first, step, [&](Duration time) { return chance_over(first + time); });
 }
 
-void DelayMeter::age(Instant now) const {
-    if (aged_at_ == never || now < aged_at_ + meter_tick) return;
-    const auto ticks = (now - aged_at_) / meter_tick;
-    aged_at_ += ticks * meter_tick;
-    const auto fade = [&](Counts& counts, float kept) {
-        const float left = std::pow(kept, static_cast<float>(ticks));
-        // Denormal numbers are slow.
-        for (float& count : counts) count = count * left > 1e-4F ? count * left : 0;
+void DelayMeter::age(Instant now) {
+    if (aged_at_ == never || now < aged_at_ + tick) return;
+    const auto ticks = (now - aged_at_) / tick;
+    aged_at_ += ticks * tick;
+    // Denormal numbers are slow.
+    const auto fade = [](float count, float left, float least = 1e-4F) {
+        return count * left > least ? count * left : 0;
     };
-    fade(long_run_, long_run_kept);
-    fade(lately_, lately_kept);
-    if (lately_.back() < least_drops) lately_.back() = 0;
-    estimate_ = estimate();
+    const float long_left = std::pow(long_run_kept, static_cast<float>(ticks));
+    const float lately_left = std::pow(lately_kept, static_cast<float>(ticks));
+    for (float& count : long_run_) count = fade(count, long_left);
+    for (float& count : lately_) count = fade(count, lately_left);
+    drops_ = fade(drops_, lately_left, least_drops);
 }
 
 void DelayMeter::add(Instant now, Duration delay, float weight) {
     age(now);
     aged_at_ = std::min(aged_at_, now);
-    std::size_t bin = 0;
-    while (bin < edges.size() && delay > edge(bin)) ++bin;
-    lately_.at(bin) += weight;
-    if (bin < edges.size()) long_run_.at(bin) += weight;
+    const HopChances bins{step_};
+    for (std::size_t bin = 0; bin < lately_.size(); ++bin) {
+        if (delay > bins.edge(bin)) continue;
+        lately_[bin] += weight;
+        long_run_[bin] += weight;
+        return;
+    }
+    drops_ += weight;
 }
 
-PathDelay DelayMeter::estimate() const {
-    const float all_long = std::reduce(long_run_.begin(), long_run_.end()) + plan_weight;
-    const float all_lately = std::reduce(lately_.begin(), lately_.end() - 1);
-    const float dropped = lately_.back() / (all_lately + lately_.back() + undropped_weight);
-    std::array<float, edges.size()> over{};
+HopChances DelayMeter::chances(Instant now) const {
+    DelayMeter aged = *this;
+    aged.age(now);
+    const float all_long = std::reduce(aged.long_run_.begin(), aged.long_run_.end(), plan_weight);
+    const float all_lately = std::reduce(aged.lately_.begin(), aged.lately_.end());
+    const float offered = all_lately + aged.drops_;
+    const float dropped = std::max(aged.drops_ / (offered + undropped_weight),
+                                   nearest_agreeing(0, std::max(aged.drops_ - 1, 0.0F), offered));
+    HopChances hop{step_};
     float long_over = 0;
     float lately_over = 0;
-    for (std::size_t bin = edges.size(); bin-- > 0;) {
-        const float chance = (long_over + plan_weight * plan_.chance_over(edge(bin))) / all_long;
-        over[bin] = dropped + (1 - dropped) * nearest_agreeing(chance, lately_over + agreeing_weight * chance,
-                                                               all_lately + agreeing_weight);
-        long_over += long_run_[bin];
-        lately_over += lately_[bin];
+    float longer = 0;
+    for (std::size_t bin = hop.over.size(); bin-- > 0;) {
+        const float chance = (long_over + plan_weight * plan_.chance_over(hop.edge(bin))) / all_long;
+        const float hits = lately_over + agreeing_weight * chance;
+        longer = std::max(longer, nearest_agreeing(chance, hits, all_lately + agreeing_weight));
+        hop.over[bin] = std::min(dropped + (1 - dropped) * longer, 1.0F);
+        long_over += aged.long_run_[bin];
+        lately_over += aged.lately_[bin];
     }
+    return hop;
+}
+
+PathDelay HopChances::as_setbacks() const {
     const auto from_base = [&](std::size_t base) {
-        return PathDelay::covering(edge(base), step_, [&](Duration time) {
+        return PathDelay::covering(edge(base), step, [&](Duration time) {
             std::size_t bin = base;
             while (bin + 1 < edges.size() && edge(bin + 1) <= edge(base) + time) ++bin;
             return over[bin];
@@ -95,10 +109,10 @@ PathDelay DelayMeter::estimate() const {
     };
     // Any base gives a true cover. The usual spread is cheaper in the base, and rare delays as setbacks.
     PathDelay best = from_base(0);
-    Duration least = best.mean(step_) + 2 * best.deviation(step_);
+    Duration least = best.mean(step) + 2 * best.deviation(step);
     for (std::size_t base = 1; base < edges.size() && edge(base) < least; ++base) {
         const PathDelay other = from_base(base);
-        if (const Duration width = other.mean(step_) + 2 * other.deviation(step_); width < least)
+        if (const Duration width = other.mean(step) + 2 * other.deviation(step); width < least)
             std::tie(best, least) = std::pair(other, width);
     }
     return best;

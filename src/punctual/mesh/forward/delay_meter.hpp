@@ -16,50 +16,54 @@ struct PlannedHop {
     [[nodiscard]] PathDelay delay(Duration step) const;
 };
 
-/// The distribution of one hop's delay, on two timescales.
+/// The distribution of one hop's delay.
+struct HopChances {
+    /// The ends of its bins, in quarter steps. A delay beyond the last counts as a drop.
+    static constexpr std::array edges{0, 1, 2, 3, 4, 5, 6, 8, 10, 12, 16, 20, 24, 32, 48, 64};
+
+    Duration step{};
+    std::array<float, edges.size()> over{};  ///< The chance of a delay beyond each edge, or of a drop.
+
+    [[nodiscard]] Duration edge(std::size_t bin) const { return edges.at(bin) * step / 4; }
+    [[nodiscard]] PathDelay as_setbacks() const;
+};
+
+/// Measures one hop's delay on two timescales.
 ///
 /// Retries are much the same for minutes, so their chances come from a long record, as far as the last few seconds
 /// agree with it. Drops come in outages, which say nothing of the time after, so only those seconds count for them.
 class DelayMeter {
 public:
+    /// Its chances change little in this time, so whatever is worked out from them may be kept as long.
+    static constexpr Duration tick = 125ms;
+
+    DelayMeter() = default;
     /// What the plan expects counts as a few samples, so it speaks only for a hop that is little used.
+    DelayMeter(const PlannedHop& plan, Duration step) : plan_(plan), step_(step) {}
+    /// Keeps the samples.
     void set_plan(const PlannedHop& plan, Duration step) {
         plan_ = plan;
         step_ = step;
-        estimate_ = estimate();
     }
     /// A meter with the same plan and no samples.
-    [[nodiscard]] DelayMeter unused() const {
-        DelayMeter meter;
-        meter.set_plan(plan_, step_);
-        return meter;
-    }
-    /// A delay beyond the longest setback counts as a drop.
+    [[nodiscard]] DelayMeter unused() const { return {plan_, step_}; }
     void add(Instant now, Duration delay, float weight = 1);
-    void add_drop(Instant now, float weight = 1) { add(now, Duration::max(), weight); }
-    /// As of the meter's last tick, which is a few cycles ago at most.
-    [[nodiscard]] const PathDelay& delay(Instant now) const {
-        age(now);
-        return estimate_;
-    }
-    [[nodiscard]] PathDelay planned() const { return plan_.delay(step_); }
+    void add_drop(Instant now) { add(now, Duration::max()); }
+    [[nodiscard]] HopChances chances(Instant now) const;
+    [[nodiscard]] const PlannedHop& plan() const { return plan_; }
 
 private:
-    /// The longest delay of each bin, in half steps. One more bin has the drops.
-    static constexpr std::array edges{0, 1, 2, 3, 4, 5, 6, 8, 10, 12, 16, 20, 24, 32};
-    using Counts = std::array<float, edges.size() + 1>;
+    using Counts = std::array<float, HopChances::edges.size()>;
 
-    [[nodiscard]] Duration edge(std::size_t bin) const { return edges.at(bin) * step_ / 2; }
-    /// Catches up on the ticks that are due: the counts fade, and the estimate is made anew.
-    void age(Instant now) const;
-    [[nodiscard]] PathDelay estimate() const;
+    /// Lets the counts fade, by whole ticks.
+    void age(Instant now);
 
     PlannedHop plan_;
     Duration step_ = 1ms;
-    mutable Counts long_run_{};
-    mutable Counts lately_{};
-    mutable PathDelay estimate_;
-    mutable Instant aged_at_ = never;
+    Counts long_run_{};
+    Counts lately_{};
+    float drops_ = 0;  ///< Lately.
+    Instant aged_at_ = never;
 };
 
 /// Tells lost acknowledgements from lost frames. A message whose acknowledgement is lost has not been held up.

@@ -7,15 +7,15 @@
 namespace punctual::mesh {
 namespace {
 
-/// A retry costs a command about a tenth of a cycle.
-constexpr double command_theta_per_cycle = 10;
+/// A retry costs a command about this part of a cycle.
+constexpr int command_steps_per_cycle = 8;
 /// Of a hop that has sent no news yet.
 constexpr int usual_windows = 8;
-constexpr double usual_command_success = 0.97;
+constexpr float usual_command_success = 0.97F;
 constexpr std::size_t usual_body_bytes = 22;
 constexpr Duration downward_news_life = 20s;
 constexpr Duration unused_news_life = 4s;
-/// A way's whole delay is kept apart for as long as a `HopMeter` keeps the sample that made it differ.
+/// A way's whole delay is kept apart for so long after the last sample that made it differ.
 constexpr Duration whole_delay_memory = 4s;
 /// A closed way is tried again after this time.
 constexpr Duration closed_way_life = 1s;
@@ -71,11 +71,11 @@ Downward::Downward(const SlotClock& clock, const HopGuard& guard, Queue& queue, 
       queue_(queue),
       random_(random),
       fitted_(fitted),
-      theta_{static_cast<float>(command_theta_per_cycle / to_ms(clock.timing.cycle()))} {
+      step_(clock.timing.cycle() / command_steps_per_cycle) {
     const Timing& timing = clock.timing;
     const Duration gap = timing.cycle() / usual_windows;
     usual_slot_ = timing.slot_ticks(usual_body_bytes) * timing.tick;
-    usual_hop_ = planned_hop(usual_slot_ + gap / 2, gap, usual_command_success, theta_).delay(theta_);
+    usual_hop_ = DelayMeter({usual_slot_ + gap / 2, gap, usual_command_success}, step_).chances({});
 }
 
 void Downward::set_plan(const NodePlan& plan, std::span<LinkState> links) {
@@ -83,12 +83,12 @@ void Downward::set_plan(const NodePlan& plan, std::span<LinkState> links) {
     for (LinkState& link : links) {
         if (!link.goes_down()) continue;
         link.carries_commands = link.needs_clock = false;
-        double success = 0;
-        for (const FarWindow& window : link.plan.windows) success = std::max<double>(success, window.channel.success);
+        float success = 0;
+        for (const FarWindow& window : link.plan.windows) success = std::max(success, window.channel.success);
         const Duration gap = retry_gap(link.plan, timing, usual_body_bytes);
         const Duration crossing = timing.frame_time(usual_body_bytes);
-        link.set_prior(planned_hop(crossing + mean_wait(link.plan, timing), gap, success, theta_), theta_);
-        link.hurried.set_prior(planned_hop(crossing, gap, success, theta_), theta_);
+        link.set_planned_hop({crossing + mean_wait(link.plan, timing), gap, success}, step_);
+        link.hurried.set_plan({crossing, gap, success}, step_);
     }
     spare_pauses_.clear();
     // The old routes' links are gone, and only their news is kept.
@@ -158,39 +158,50 @@ bool Downward::has_news(Instant now, const Way& way, Instant news_at) {
     return now < news_at + (way.sent_at + unused_news_life < now ? unused_news_life : downward_news_life);
 }
 
-Delay Downward::beyond(Instant now, const Way& way) const {
-    return hop_toll(now, guard_, *way.link) +
-           (has_news(now, way, way.news_at) ? way.news.delay : std::max(way.hops - 1, 0) * usual_hop_);
+DelayCurve Downward::usual_path(int hops) const {
+    DelayCurve path;
+    for (int hop = 0; hop < hops; ++hop) path = CurveSum(usual_hop_, path).curve();
+    return path;
 }
 
-Delay Downward::delay(Instant now, const Way& way, std::uint8_t priority) const {
-    return way.link->meter_for(priority).delay(now) + beyond(now, way);
+DelayCurve Downward::beyond(Instant now, const Way& way) const {
+    const DelayCurve rest = has_news(now, way, way.news_at) ? way.news.delay : usual_path(way.hops - 1);
+    return rest.later_by(hop_toll(now, guard_, *way.link));
 }
 
-std::optional<Delay> Downward::whole_delay(Instant now, FlowId flow, const Way& way, std::uint8_t priority) const {
+CurveSum Downward::delay(Instant now, const Way& way, std::uint8_t priority) const {
+    return {way.link->meter_for(priority).chances(now), beyond(now, way)};
+}
+
+Duration Downward::hurried_bound(Instant now, const Way& way, const Message& command) const {
+    if (now >= way.bound_at + DelayMeter::tick || way.news_at > way.bound_at || way.q_class != command.q_class) {
+        const CurveSum path(way.link->hurried.chances(now), beyond(now, way));
+        way.bound = path.bound(q_classes.at(command.q_class)).value_or(ClassBounds::none);
+        way.bound_at = now;
+        way.q_class = command.q_class;
+    }
+    return way.bound;
+}
+
+std::optional<CurveSum> Downward::whole_delay(Instant now, FlowId flow, const Way& way, std::uint8_t priority) const {
     const auto own = whole_meters_.find({way.next, way.link->is_lesser(priority)});
     const auto far = whole_news_.find({flow, way.next});
     const bool differs_here = own != whole_meters_.end() && now < own->second.until;
     const bool differs_beyond = far != whole_news_.end() && has_news(now, way, far->second.at) &&
                                 way.news_at < far->second.at + whole_delay_memory;
     if (!differs_here && !differs_beyond) return std::nullopt;
-    return (differs_here ? own->second.meter : way.link->meter_for(priority)).delay(now) +
-           (differs_beyond ? hop_toll(now, guard_, *way.link) + far->second.delay : beyond(now, way));
+    return CurveSum((differs_here ? own->second.meter : way.link->meter_for(priority)).chances(now),
+                    differs_beyond ? far->second.delay.later_by(hop_toll(now, guard_, *way.link)) : beyond(now, way));
 }
 
-Instant Downward::soonest(const LinkState& link, const Queued& item, Instant from, bool clear) const {
+Instant Downward::soonest(const LinkState& link, const Queued& item, Instant from) const {
     Instant first = never;
     for (std::size_t index = 0; index < link.windows.size(); ++index) {
         const LinkState::WindowState& window = link.windows[index];
-        if (Slot{.body_bytes = clear ? window.clear_bytes : window.most_bytes}.holds(item.bits))
+        if (Slot{.body_bytes = window.most_bytes}.holds(item.bits))
             first = std::min(first, clock_.next(link.plan.windows[index].start, from).first_bit);
     }
     return first;
-}
-
-Instant Downward::latest_start(const Message& command, const Delay& delay) const {
-    const std::optional<Duration> bound = delay_bound(delay, theta_, q_classes.at(command.q_class));
-    return bound ? command.expires - *bound : Instant::min();
 }
 
 Heading Downward::heading(Instant now, const Queued& item, Instant from) const {
@@ -199,8 +210,7 @@ Heading Downward::heading(Instant now, const Queued& item, Instant from) const {
     if (route == nullptr) return {};
     for (const Way& way : route->ways) {
         if (!goes_by_bound(message) || !works(now, way)) continue;
-        const Delay queues = Delay::fixed(queues_beyond(now, way));
-        const Instant latest = latest_start(message, way.link->hurried.delay(now) + beyond(now, way) + queues);
+        const Instant latest = message.expires - hurried_bound(now, way, message) - queues_beyond(now, way);
         if (latest >= from + clock_.timing.cycle() || latest >= soonest(*way.link, item, from))
             return {way.link, latest};
     }
@@ -256,19 +266,17 @@ void Downward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& 
     if (!has_parcels) parcels.pack(slot, packer);
 }
 
-/// A command waits for a clear window only while its bound fits all the same, so that wait is no part of the bound.
+/// A command lets windows pass only while its bound fits all the same, so such a wait is no part of the bound. Waits
+/// behind other commands are in `queues_beyond`.
 void Downward::end_wait(const LinkState& link, Queued& item, Instant until) const {
-    if (item.planned_arrival != never) return;
-    const Instant first = soonest(link, item, item.arrived);
-    const Instant clear = soonest(link, item, item.arrived, true);
-    item.planned_arrival = first == never ? until : std::max(first, until - (clear == never ? 0us : clear - first));
+    if (item.planned_arrival == never) item.planned_arrival = std::min(soonest(link, item, item.arrived), until);
 }
 
 void Downward::note_priority(const Message& command) {
     if (Route* route = find(command.flow)) route->priority = command.priority;
 }
 
-HopMeter* Downward::whole_meter(Instant now, LinkState& link, std::uint8_t priority, bool differs) {
+DelayMeter* Downward::whole_meter(Instant now, LinkState& link, std::uint8_t priority, bool differs) {
     const std::pair key(link.plan.neighbour, link.is_lesser(priority));
     std::erase_if(whole_meters_, [&](const auto& kept) { return now >= kept.second.until; });
     if (differs)
@@ -278,9 +286,10 @@ HopMeter* Downward::whole_meter(Instant now, LinkState& link, std::uint8_t prior
     return kept != whole_meters_.end() ? &kept->second.meter : nullptr;
 }
 
-void Downward::measure(Instant now, LinkState& link, const Queued& item, std::optional<Instant> last_try) {
+void Downward::measure(Instant now, LinkState& link, const Queued& item, std::optional<Instant> last_try,
+                       float weight) {
     note_priority(item.message);
-    if (!goes_by_bound(item.message)) return;
+    if (!goes_by_bound(item.message) || weight <= 0) return;
     const std::uint8_t priority = item.message.priority;
     link.best_priority = std::min(link.best_priority, priority);
     const Duration gap = retry_gap(link.plan, clock_.timing, bytes_for(data_overhead_bits + item.bits));
@@ -288,18 +297,27 @@ void Downward::measure(Instant now, LinkState& link, const Queued& item, std::op
     const Duration tries = (last_try ? now - *last_try : gap) + std::max(item.tries - 1, 0) * gap;
     const Duration served = std::min(item.planned_arrival, now) - item.arrived + tries;
     const bool went_last = item.unfit || !item.has_fitted();
-    const Duration whole = went_last ? now - item.arrived + (last_try ? 0us : gap) : served;
+    const Duration whole = went_last ? now - item.arrived + (last_try ? 0us : clock_.timing.cycle()) : served;
     const bool differs = whole > served + usual_slot_ || (went_last && !last_try);
     // One that a gateway's bound never fitted says nothing that the bound does not.
     const bool counts = item.has_fitted() || item.from != broadcast;
-    if (HopMeter* meter = counts ? whole_meter(now, link, priority, differs) : nullptr) meter->add(now, whole);
+    if (DelayMeter* meter = counts ? whole_meter(now, link, priority, differs) : nullptr)
+        meter->add(now, whole, weight);
     if (!item.has_fitted()) return;
-    link.meter_for(priority).add(now, served);
-    if (item.tries > 0) link.hurried.add(now, tries);
+    link.meter_for(priority).add(now, served, weight);
+    if (item.tries > 0) link.hurried.add(now, tries, weight);
 }
 
 void Downward::on_try(Instant now, const Slot& slot, bool delivered) {
     LinkState& link = *slot.link;
+    for (Queued& item : queue_.items()) {
+        if (item.radio != slot.radio || item.deliveries > 0) continue;
+        // A relay that has taken a command is deaf while it passes it on, so retries would overstate the link's loss.
+        if (item.tries == 1) link.unanswered.on_try(slot.first_bit, delivered);
+        const float arrived = item.unmeasured * (delivered ? 1 : link.unanswered.chance_arrived(link.news.repeats));
+        item.unmeasured -= arrived;
+        measure(now, link, item, slot.first_bit, arrived);
+    }
     if (!delivered) {
         if (link.is_broken()) spare_pauses_[link.plan.neighbour] = now + spare_pause_cycles * clock_.timing.cycle();
         return;
@@ -317,7 +335,6 @@ void Downward::on_try(Instant now, const Slot& slot, bool delivered) {
         if (route != nullptr && std::ranges::any_of(route->ways, goes_on) && ++to_pass_on <= most_frames_onward)
             link.busy_until +=
                 (timing.slot_ticks(bytes_for(data_overhead_bits + item.bits)) + ticks_to_pass_on) * timing.tick;
-        measure(now, link, item, slot.first_bit);
     }
 }
 
@@ -333,13 +350,14 @@ void Downward::on_queued(Instant now, FlowId flow) {
 void Downward::on_loss(Instant now, const Queued& item, DropReason reason) {
     LinkState* link = present_link(now, item.message.flow);
     if (link == nullptr || !goes_by_bound(item.message)) return;
-    if (reason != DropReason::queue_full) return measure(now, *link, item, std::nullopt);
+    if (reason != DropReason::queue_full) return measure(now, *link, item, std::nullopt, item.unmeasured);
     note_priority(item.message);
-    if (HopMeter* meter = whole_meter(now, *link, item.message.priority, !item.has_fitted())) meter->add_drop(now);
+    if (DelayMeter* meter = whole_meter(now, *link, item.message.priority, !item.has_fitted())) meter->add_drop(now);
     if (item.has_fitted()) link->meter_for(item.message.priority).add_drop(now);
 }
 
-void Downward::on_news(Instant now, const LinkState& link, const WayDownNews& news) {
+void Downward::on_news(Instant now, LinkState& link, const WayDownNews& news) {
+    link.news.repeats = news.repeats;
     Route* route = find(news.flow);
     if (route == nullptr) return;
     std::erase_if(whole_news_, [&](const auto& kept) { return now >= kept.second.at + downward_news_life; });
@@ -377,14 +395,14 @@ WayDownNews Downward::news_of(Instant now, const Route& route) const {
     if (way == nullptr) return {.flow = route.flow, .closed = true};
     const bool closed = is_dead(now, *way->link, clock_.timing);
     if (const auto whole = whole_delay(now, route.flow, *way, route.priority); whole && !closed && !route.told_whole)
-        return {.flow = route.flow, .delay = *whole, .is_whole = true};
+        return {.flow = route.flow, .delay = whole->curve(), .is_whole = true};
     const auto waiting = std::ranges::count_if(queue_.items(), [&](const Queued& item) {
         return item.waits(Direction::down) && item.has_fitted() && !item.unfit &&
                item.message.priority <= route.priority;
     });
     const auto queued = std::min<std::ptrdiff_t>(waiting + (queues_beyond(now, *way) + usual_slot_ / 2) / usual_slot_,
                                                  WayDownNews::most_queued);
-    return {route.flow, delay(now, *way, route.priority), closed, static_cast<std::uint8_t>(queued)};
+    return {route.flow, delay(now, *way, route.priority).curve(), closed, static_cast<std::uint8_t>(queued)};
 }
 
 std::optional<Downward::Assessment> Downward::assess(Instant now, const FlowSpec& flow) const {
@@ -397,21 +415,24 @@ std::optional<Downward::Assessment> Downward::assess(Instant now, const FlowSpec
                present_link(now, item.message.flow) == &link;
     });
     const Duration wait = ahead * (clock_.timing.frame_time(usual_body_bytes) - clock_.timing.frame_time(0));
-    const Delay path = whole_delay(now, flow.id, *way, flow.priority).value_or(delay(now, *way, flow.priority)) +
-                       Delay::fixed(wait + queues_beyond(now, *way));
-    Assessment result{{.bound = delay_bound(path, theta_, flow.q),
-                       .chebyshev_bound = chebyshev_bound(path, flow.q),
+    const std::optional<CurveSum> whole = whole_delay(now, flow.id, *way, flow.priority);
+    const CurveSum path = whole ? *whole : delay(now, *way, flow.priority);
+    const auto behind_queues = [&](const std::optional<Duration>& bound) {
+        return bound ? std::optional(*bound + wait + queues_beyond(now, *way)) : bound;
+    };
+    Assessment result{{.bound = behind_queues(path.bound(flow.q)),
+                       .chebyshev_bound = behind_queues(path.chebyshev_bound(flow.q)),
                        .hops = way->hops,
                        .via = way->next},
                       !works(now, *way) || link.failures() >= failures_to_leave};
     const auto fits = [&](const std::optional<Duration>& bound) { return bound && *bound <= flow.deadline; };
-    if (fits(delay_bound(path, theta_, verdict_q(flow.q, flow.period)))) return result;
+    if (fits(behind_queues(path.bound(verdict_q(flow.q, flow.period))))) return result;
     double chance = 0;
     for (std::size_t index = 0; index < link.windows.size(); ++index)
         chance = std::max(chance, link.window_chance(now, index));
-    result.path.verdict = !fits(delay_bound(way->hops * usual_hop_, theta_, flow.q)) ? Verdict::path_too_slow
-                          : chance < weak_chance                                     ? Verdict::weak_link
-                                                                                     : Verdict::busy_relay;
+    result.path.verdict = !fits(CurveSum(usual_hop_, usual_path(way->hops - 1)).bound(flow.q)) ? Verdict::path_too_slow
+                          : chance < weak_chance                                               ? Verdict::weak_link
+                                                                                               : Verdict::busy_relay;
     return result;
 }
 

@@ -37,7 +37,7 @@ public:
     void on_queued(Instant now, FlowId flow);
     void on_loss(Instant now, const Queued& item, DropReason reason);
 
-    void on_news(Instant now, const LinkState& link, const WayDownNews& news);
+    void on_news(Instant now, LinkState& link, const WayDownNews& news);
     /// Of the flows that have lately come by, the one that has gone longest untold.
     std::optional<WayDownNews> next_news(Instant now);
     /// An acknowledgement has taken the last such news to a sender of commands. Most are loaded and never sent.
@@ -59,6 +59,10 @@ private:
         WayDownNews news;
         Instant news_at = Instant::min();
         Instant sent_at = Instant::min();  ///< When it last took a command.
+        /// For a command that can't wait, as last worked out. Slots are chosen far more often than that changes.
+        mutable Duration bound{};
+        mutable Instant bound_at = Instant::min();
+        mutable std::uint8_t q_class = 0;
     };
     struct Route {
         Few<Way, 2> ways;
@@ -70,11 +74,11 @@ private:
     };
     /// A link's `meter_for` with whole delays. It is kept only while that differs.
     struct WholeMeter {
-        HopMeter meter;
+        DelayMeter meter;
         Instant until;
     };
     struct WholeNews {
-        Delay delay;
+        DelayCurve delay;
         Instant at;
     };
 
@@ -83,24 +87,28 @@ private:
     [[nodiscard]] bool works(Instant now, const Way& way) const;
     [[nodiscard]] const Way* present(Instant now, const Route& route) const;
     [[nodiscard]] static bool has_news(Instant now, const Way& way, Instant news_at);
-    [[nodiscard]] Delay beyond(Instant now, const Way& way) const;
+    /// Of so many hops that have sent no news.
+    [[nodiscard]] DelayCurve usual_path(int hops) const;
+    [[nodiscard]] DelayCurve beyond(Instant now, const Way& way) const;
     /// From here to the valve, for a command that keeps its place.
-    [[nodiscard]] Delay delay(Instant now, const Way& way, std::uint8_t priority) const;
+    [[nodiscard]] CurveSum delay(Instant now, const Way& way, std::uint8_t priority) const;
     /// Nothing unless commands have lately gone last, here or further on.
-    [[nodiscard]] std::optional<Delay> whole_delay(Instant now, FlowId flow, const Way& way,
-                                                   std::uint8_t priority) const;
+    [[nodiscard]] std::optional<CurveSum> whole_delay(Instant now, FlowId flow, const Way& way,
+                                                      std::uint8_t priority) const;
+    /// From the first bit of the command's next try, or `ClassBounds::none`.
+    [[nodiscard]] Duration hurried_bound(Instant now, const Way& way, const Message& command) const;
     [[nodiscard]] Heading heading(Instant now, const Queued& item, Instant from) const;
-    [[nodiscard]] Instant latest_start(const Message& command, const Delay& delay) const;
     /// The command has waited until now for its first try, or until no bound fitted it any more.
     void end_wait(const LinkState& link, Queued& item, Instant until) const;
-    /// The command's stay here has ended, with a try that began at `last_try`, or else by its expiry.
-    void measure(Instant now, LinkState& link, const Queued& item, std::optional<Instant> last_try);
+    /// With the chance `weight`, the command's stay here has ended: with a try that began at `last_try`, or else by its
+    /// expiry.
+    void measure(Instant now, LinkState& link, const Queued& item, std::optional<Instant> last_try, float weight);
     void note_priority(const Message& command);
     /// Null unless the whole delays have lately differed from the others, or the next sample `differs`.
-    HopMeter* whole_meter(Instant now, LinkState& link, std::uint8_t priority, bool differs);
+    DelayMeter* whole_meter(Instant now, LinkState& link, std::uint8_t priority, bool differs);
     [[nodiscard]] WayDownNews news_of(Instant now, const Route& route) const;
     /// The first bit of the link's next window that can hold the command, or `never`.
-    [[nodiscard]] Instant soonest(const LinkState& link, const Queued& item, Instant from, bool clear = false) const;
+    [[nodiscard]] Instant soonest(const LinkState& link, const Queued& item, Instant from) const;
     /// The wait behind the commands that are queued at later hops. Old news counts for less.
     [[nodiscard]] Duration queues_beyond(Instant now, const Way& way) const;
 
@@ -111,9 +119,9 @@ private:
     Queue& queue_;
     Random& random_;
     const Fitted::Downward& fitted_;
-    Theta theta_;
+    Duration step_;  ///< Of the meters' bins.
     Duration usual_slot_{};
-    Delay usual_hop_;
+    HopChances usual_hop_;
     /// Until when each link takes no spare commands. A relay that retried those at will would be deaf to promised ones.
     std::map<Address, Instant> spare_pauses_;
     /// By neighbour, and by whether they are of its lesser commands.

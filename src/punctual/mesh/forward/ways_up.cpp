@@ -35,9 +35,9 @@ double room_in(std::size_t body_bytes) {
 
 }  // namespace
 
-Delay hop_toll(Instant now, const HopGuard& guard, const LinkState& link) {
+Duration hop_toll(Instant now, const HopGuard& guard, const LinkState& link) {
     // Each is spread evenly up to its most.
-    return Delay::fixed((brief_time_unit + guard.clock_doubt(now, link.plan.neighbour).value_or(0us)) / 2);
+    return (brief_time_unit + guard.clock_doubt(now, link.plan.neighbour).value_or(0us)) / 2;
 }
 
 PlannedDelays planned_delays(const LinkState& link, const Timing& timing) {

@@ -7,7 +7,7 @@
 namespace punctual::mesh {
 
 /// What a hop costs a message of its time left, beyond the time that passes: rounding, and doubt of the far clock.
-Delay hop_toll(Instant now, const HopGuard& guard, const LinkState& link);
+Duration hop_toll(Instant now, const HopGuard& guard, const LinkState& link);
 
 inline constexpr int sampled_phases = 66;
 /// The plan's times to a gateway, for readings that come at evenly spread instants of the cycle. The shortest is first.

@@ -20,11 +20,13 @@ constexpr Duration least_backlog = 500us;
 using TimeCode = LogCode<7, 10>;
 /// Milliseconds up to 1,300, in steps of 26%.
 using WaitCode = LogCode<5, 3>;
-/// From 0.0002 to 1, in steps of 26%.
-using DropCode = LogCode<5, 3, 1280>;
-
 /// From 0.0001 to 4.8, in steps of 15%.
 using RateCode = LogCode<6, 5, 1280>;
+/// A curve's first time, up to 1,500 ms in steps of 3%, and what each further one adds, up to 116 ms in steps of 9%.
+using StartCode = LogCode<8, 24>;
+using StretchCode = LogCode<6, 8, 2>;
+/// From 0.0002 to 1, in steps of 26%.
+using DropCode = LogCode<5, 3, 1280>;
 /// Shares up to 0.31, rounded down.
 constexpr std::size_t repeats_bits = 5;
 constexpr float repeats_unit = 0.01F;
@@ -39,31 +41,33 @@ float take(BitReader& in) {
     return Code::decode(in.take<std::uint32_t>(Code::bits));
 }
 
-void put_delay(auto& out, const Delay& delay) {
-    put<TimeCode>(out, delay.mean);
-    put<TimeCode>(out, std::sqrt(delay.variance));
-    put<TimeCode>(out, delay.tail_mean);
-    put<DropCode>(out, delay.drop);
-}
-
-Delay take_delay(BitReader& in) {
-    Delay delay{.mean = take<TimeCode>(in)};
-    const float deviation = take<TimeCode>(in);
-    delay.variance = deviation * deviation;
-    delay.tail_mean = take<TimeCode>(in);
-    delay.drop = take<DropCode>(in);
-    return delay;
-}
-
-void put_path_delay(auto& out, const PathDelay& delay) {
+void put_delay(auto& out, const PathDelay& delay) {
     put<TimeCode>(out, static_cast<float>(to_ms(delay.base)));
     for (const float rate : delay.rates) put<RateCode>(out, rate);
 }
 
-PathDelay take_path_delay(BitReader& in) {
+PathDelay take_delay(BitReader& in) {
     PathDelay delay{from_ms(take<TimeCode>(in))};
     for (float& rate : delay.rates) rate = take<RateCode>(in);
     return delay;
+}
+
+void put_curve(auto& out, const DelayCurve& curve) {
+    put<StartCode>(out, curve.times_ms.front());
+    float told = StartCode::decode(StartCode::encode(curve.times_ms.front()));
+    for (const float time : std::span(curve.times_ms).subspan(1)) {
+        put<StretchCode>(out, time - told);
+        told += StretchCode::decode(StretchCode::encode(time - told));
+    }
+    put<DropCode>(out, curve.drop);
+}
+
+DelayCurve take_curve(BitReader& in) {
+    DelayCurve curve{{take<StartCode>(in)}};
+    for (std::size_t level = 1; level < curve.times_ms.size(); ++level)
+        curve.times_ms.at(level) = curve.times_ms.at(level - 1) + take<StretchCode>(in);
+    curve.drop = take<DropCode>(in);
+    return curve;
 }
 
 void put_repeats(auto& out, float share) {
@@ -74,7 +78,7 @@ float take_repeats(BitReader& in) { return static_cast<float>(in.take<unsigned>(
 
 /// Most ways have no backlog and shed nothing, and their news is then two bytes shorter.
 void put_way_up(auto& out, const WayUpNews& up) {
-    put_path_delay(out, up.excess);
+    put_delay(out, up.excess);
     put_repeats(out, up.repeats);
     const bool is_full = up.queues.wait > 0us || up.level < last_rank || up.closed;
     out.put_flag(is_full);
@@ -86,7 +90,7 @@ void put_way_up(auto& out, const WayUpNews& up) {
 }
 
 WayUpNews take_way_up(BitReader& in) {
-    WayUpNews up{.excess = take_path_delay(in), .repeats = take_repeats(in)};
+    WayUpNews up{.excess = take_delay(in), .repeats = take_repeats(in)};
     if (!in.take_flag()) {
         up.crowded = in.take_flag();
         return up;
@@ -97,6 +101,15 @@ WayUpNews take_way_up(BitReader& in) {
     up.closed = code == closed_code;
     up.crowded = code <= last_rank;
     return up;
+}
+
+/// The part that both kinds of its news have.
+WayDownNews& take_way_down(BitReader& in, News& news) {
+    auto& down = news.topic.emplace<WayDownNews>();
+    down.flow = in.take<FlowId>(id_bits);
+    down.delay = take_curve(in);
+    down.repeats = take_repeats(in);
+    return down;
 }
 
 }  // namespace
@@ -118,7 +131,8 @@ AckNews encode(const News& news) {
                               out.put_flag(!down.is_whole);
                               if (down.is_whole) out.put_flag(true);
                               out.put(number(down.flow), id_bits);
-                              put_delay(out, down.delay);
+                              put_curve(out, down.delay);
+                              put_repeats(out, down.repeats);
                               if (down.is_whole) return;
                               out.put(down.closed ? WayDownNews::most_queued + 1 : down.queued, queued_bits);
                           },
@@ -144,14 +158,12 @@ std::optional<News> decode_news(const AckNews& bytes) {
     if (in.take_flag()) {
         news.topic = take_way_up(in);
     } else if (in.take_flag()) {
-        auto& down = news.topic.emplace<WayDownNews>();
-        down.flow = in.take<FlowId>(id_bits);
-        down.delay = take_delay(in);
+        auto& down = take_way_down(in, news);
         const auto code = in.take<std::uint8_t>(queued_bits);
         down.closed = code > WayDownNews::most_queued;
         down.queued = down.closed ? 0 : code;
     } else if (in.take_flag()) {
-        news.topic = WayDownNews{.flow = in.take<FlowId>(id_bits), .delay = take_delay(in), .is_whole = true};
+        take_way_down(in, news).is_whole = true;
     } else {
         auto& objection = news.topic.emplace<Objection>();
         objection.relay = in.take<Address>(id_bits);

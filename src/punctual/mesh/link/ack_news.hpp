@@ -3,6 +3,7 @@
 #include <variant>
 
 #include "punctual/mesh/forward/bound.hpp"
+#include "punctual/mesh/forward/delay_curve.hpp"
 #include "punctual/mesh/forward/rank.hpp"
 #include "punctual/mesh/frame/objection.hpp"
 #include "punctual/mesh/link/hop_guard.hpp"
@@ -42,11 +43,12 @@ struct WayDownNews {
     static constexpr std::uint8_t most_queued = 6;
 
     FlowId flow{};
-    Delay delay;
+    DelayCurve delay;
     bool closed = false;
     std::uint8_t queued = 0;  ///< The commands that are now waiting on the way, and would go first.
     /// Its `delay` has the whole waits of commands that had to go last. Such news says nothing else.
     bool is_whole = false;
+    float repeats = 0;  ///< As in `WayUpNews`.
 };
 
 /// Frames that their sender took for acknowledged, and that the acknowledging node never accepted.

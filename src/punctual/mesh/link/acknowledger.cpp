@@ -134,6 +134,7 @@ void Acknowledger::load(Instant now, std::size_t radio) {
     }
     Word word = ask_(now, radio);
     if (auto* up = std::get_if<WayUpNews>(&word.topic)) up->repeats = repeated_share_;
+    if (auto* down = std::get_if<WayDownNews>(&word.topic)) down->repeats = repeated_share_;
     const bool was_long = std::exchange(state.is_long, has_room || word.urgent);
     state.gap = state.is_long ? gap : std::nullopt;
     if (state.is_long) {

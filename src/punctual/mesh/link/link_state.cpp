@@ -71,15 +71,15 @@ LinkState::LinkState(const Link& link, std::span<const Appointment> own, const T
     }
 }
 
-HopMeter& LinkState::meter_for(std::uint8_t priority) {
+DelayMeter& LinkState::meter_for(std::uint8_t priority) {
     if (!is_lesser(priority)) return meter;
     if (lesser_meter_.empty()) lesser_meter_.push_back(meter.unused());
     return lesser_meter_.front();
 }
 
-void LinkState::set_prior(const DelaySamples& prior, Theta theta) {
-    meter.set_prior(prior, theta);
-    for (HopMeter& lesser : lesser_meter_) lesser.set_prior(prior, theta);
+void LinkState::set_planned_hop(const PlannedHop& hop, Duration step) {
+    meter.set_plan(hop, step);
+    for (DelayMeter& lesser : lesser_meter_) lesser.set_plan(hop, step);
 }
 
 float LinkState::trouble_left(Instant now) const {

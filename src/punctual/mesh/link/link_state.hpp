@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "punctual/mesh/access/channel_search.hpp"
+#include "punctual/mesh/forward/delay_meter.hpp"
 #include "punctual/mesh/link/ack_news.hpp"
 #include "punctual/mesh/plan/plan.hpp"
 #include "punctual/mesh/plan/survey.hpp"
@@ -71,16 +72,17 @@ public:
     bool carries_commands = false;        ///< It is the first way of a route.
     bool needs_clock = true;              ///< One that carries only parcels does not.
     Instant busy_until = Instant::min();  ///< The neighbour is passing on the commands that it was last sent.
-    HopMeter meter;                       ///< Of commands, from when they came to the sender.
+    DelayMeter meter;                     ///< Of commands, from when they came to the sender.
     /// The same from their first try, if each retry had taken the next window, as it does for one that can't wait.
-    HopMeter hurried;
+    DelayMeter hurried;
+    UnansweredTries unanswered;  ///< First tries of commands.
     /// Of the commands so far. Lesser ones wait for these, so they have a meter of their own.
     std::uint8_t best_priority = lowest_priority;
 
     [[nodiscard]] bool is_lesser(std::uint8_t priority) const { return priority > best_priority; }
-    HopMeter& meter_for(std::uint8_t priority);
+    DelayMeter& meter_for(std::uint8_t priority);
     /// For the meters of every priority.
-    void set_prior(const DelaySamples& prior, Theta theta);
+    void set_planned_hop(const PlannedHop& hop, Duration step);
 
 private:
     /// The chance that a recent fade or interferer still spoils the channel.
@@ -90,7 +92,7 @@ private:
     void learn_usual_success(bool answered);
 
     /// One at most, made when it is first needed. Most links carry one priority, and a relay has 32 of them.
-    std::vector<HopMeter> lesser_meter_;
+    std::vector<DelayMeter> lesser_meter_;
     ByChannel<float> troubles_{};  ///< As of `troubled_at_`.
     Instant troubled_at_ = never;
     Duration cycle_;
