@@ -1,5 +1,7 @@
 # Moments, exponential bounds or on-time curves
 
+The router has since moved to [measured distributions](setbacks.md).
+
 A bound on a path's delay is used for the router's verdict on a flow, for how long a message may be held or tried, and
 for the bound that the controller states. A node advertises only its path's mean, and the variance is derived by taking
 each hop as a geometric number of tries. The rivals and `tools/compare_bounds.py` are in commit 533ceb3.

@@ -52,6 +52,22 @@ With the strict rule, a sensor that sends once a minute would also start again a
 
 So the proof follows on probation, and [the known issue stays, narrowed](bugs/clean-record-excuses-a-bound.md). The strict rule differed only in `PathProof::on_report`, which cleared the count. It was not committed. A burst of probes with the flow's deadline could close the gap, but would come just when a failover has left least air. That was not built.
 
+### It does now
+
+The gate that asked for 95% proved wrong, and [the bound became tight](setbacks.md), so the strict rule was built again, and probation is deleted.
+
+- A count belongs to a first hop and a number of hops, and a checkpoint names them. The last path's count is kept too, since a sensor whose parent fails for a moment comes back.
+- A sensor tells a doubt of the path that it last told, until it has been off that for 0.9 s. Otherwise a report during a detour would void the proof.
+- It reports a new path after 5 s even with no doubt. Otherwise its readings there would count for the old path, and be lost at its next report.
+
+| `herd` on the pilot, seeds 1 to 12 | probation, with moments | strict, with setbacks |
+|---|---|---|
+| flows of the dead gateway not back in 5 s, of 204 | 10 | 22 |
+| seeds with three or more of those (the gate allows half) | 1 | 3 |
+
+So the right answer costs one flow a failover. Of the five that were read, two waited for a proof, and three had misses or warnings. The burst of probes was not built: flows that are held out although they meet q are now 1% of messages or less on most sites.
+A change further up a path that keeps both its first hop and its length still goes unseen.
+
 ## What each change gains
 
 Promised share on the pilot, on seeds 1, 2 and 3. In the first column a tenth of all frames is lost, and its 22 sensors at 1 s have D = 45 ms, which is near their bounds.

@@ -34,3 +34,5 @@ class NeedlessMarks(ProgramTest):
         found = json.loads(self.call(sys.executable, SOURCE / "tools/needless_marks.py", PILOT, self.scenario,
                                      "--punctual", os.environ["PUNCTUAL"]))
         self.assertLess(found["could_be_met"], found["forced"])
+        self.assertLess(found["held_out_but_met"], 0.02)
+        self.assertLess(found["promised_but_missed"], 0.02)
