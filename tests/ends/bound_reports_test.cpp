@@ -1,83 +1,51 @@
-// Only a report says whether a slow sensor's bound fits at its own q, so the sensor sends one when that changes.
-#include <gmock/gmock.h>
+#include "punctual/mesh/ends/bound_reports.hpp"
 
-#include "ends/rig.hpp"
+#include <gtest/gtest.h>
 
 namespace punctual::mesh::bound_reports_test {
 namespace {
 
-using testing::ElementsAre;
-using testing::IsEmpty;
+constexpr Duration deadline = 100ms;
+constexpr PathReport ample{.bound = 90ms, .hops = 3, .via = Address{7}};
+constexpr PathReport only_just{.bound = 105ms, .hops = 3, .via = Address{7}};
+constexpr PathReport doubtful{.bound = 130ms, .hops = 3, .via = Address{7}, .strict_verdict = Verdict::busy_relay};
+constexpr PathReport detour{.bound = 160ms, .hops = 4, .via = Address{8}, .strict_verdict = Verdict::path_too_slow};
 
-constexpr Verdict in_doubt = Verdict::busy_relay;
+struct SlowSensorsReports : testing::Test {
+    SlowSensorsReports() { reports.on_report(now, ample); }
 
-/// The sensor sends once a minute, and has just sent a routine report.
-class SlowSensor : public testing::Test, protected Rig {
-protected:
-    SlowSensor() {
-        flow.period = flow.min_period = 1min;
-        open(flow);
-        run_for(5s);
-        grant(FlowState::admitted);
-        run_for(30s);
-        while (told_in(100ms).empty()) {
-        }
+    /// What it would tell after the router has said this for so long.
+    PathReport after(Duration time, const PathReport& word) {
+        PathReport path;
+        for (const Instant end = now + time; now < end; now += 100ms) reports.follow(now, path = word, deadline);
+        return path;
     }
 
-    void grant(FlowState state) { root->set_grant({flow.id, state}); }
-    /// The strict verdicts of the reports that come in this time.
-    std::vector<Verdict> told_in(Duration time) {
-        gateway.proofs.clear();
-        run_for(time);
-        std::vector<Verdict> told;
-        for (const Proof& proof : gateway.proofs) {
-            if (proof.path) told.push_back(proof.path->strict_verdict);
-        }
-        return told;
-    }
-
-    FlowSpec flow = sensor_flow;
+    Instant now{1h};
+    BoundReports reports;
 };
 
-TEST_F(SlowSensor, TellsOfADoubtTwiceAndIsStillCarriedInEarnest) {
-    way_up.strict_verdict = in_doubt;
-    EXPECT_THAT(told_in(30s), ElementsAre(in_doubt, in_doubt));
-    device->send(now, flow.id, numbered(1));
-    run_for(1s);
-    EXPECT_TRUE(gateway.arrivals.at(0).fits);
+TEST_F(SlowSensorsReports, ABoundThatOnlyJustFitsNeitherBeginsNorEndsADoubt) {
+    EXPECT_EQ(after(5s, only_just).strict_verdict, Verdict::fits);
+    EXPECT_EQ(after(2s, doubtful).strict_verdict, Verdict::busy_relay);
+    EXPECT_EQ(after(5s, only_just).strict_verdict, Verdict::busy_relay);
+    EXPECT_EQ(after(2s, ample).strict_verdict, Verdict::fits);
 }
 
-TEST_F(SlowSensor, TellsOfNoPassingDoubtEvenInAReport) {
-    way_up.strict_verdict = in_doubt;
-    flow.deadline += 1ms;
-    open(flow);
-    EXPECT_THAT(told_in(500ms), ElementsAre(Verdict::fits));
-    way_up.strict_verdict = Verdict::fits;
-    EXPECT_THAT(told_in(30s), IsEmpty());
+TEST_F(SlowSensorsReports, ADoubtIsOfANewPathOnlyOnceTheDetourHasLasted) {
+    reports.on_report(now, after(2s, doubtful));
+    EXPECT_EQ(after(500ms, detour).via, doubtful.via);
+    EXPECT_FALSE(reports.is_urgent(now));
+    EXPECT_EQ(after(500ms, detour).via, detour.via);
+    EXPECT_TRUE(reports.is_urgent(now));
 }
 
-TEST_F(SlowSensor, TellsOfADoubtAgainOnANewPath) {
-    way_up.strict_verdict = in_doubt;
-    run_for(10s);
-    ++way_up.hops;
-    EXPECT_THAT(told_in(30s), ElementsAre(in_doubt, in_doubt));
-}
-
-TEST_F(SlowSensor, RepeatsADoubtWithinAnyFirstTrialWhileItIsNotAdmitted) {
-    way_up.strict_verdict = in_doubt;
-    grant(FlowState::degraded);
-    run_for(10s);
-    for (int trial = 0; trial < 20; ++trial) EXPECT_THAT(told_in(3900ms), testing::Contains(in_doubt));
-}
-
-TEST_F(SlowSensor, TellsOfTheEndOfADoubtThoughOneReportIsLost) {
-    way_up.strict_verdict = in_doubt;
-    grant(FlowState::degraded);
-    run_for(10s);
-    way_up.strict_verdict = Verdict::fits;
-    const std::vector<Verdict> told = told_in(12s);
-    EXPECT_EQ(std::ranges::count(told, Verdict::fits), 2);
-    EXPECT_THAT(told_in(20s), IsEmpty());
+TEST_F(SlowSensorsReports, ANewPathInNoDoubtIsToldAfterSomeSeconds) {
+    const PathReport moved{.bound = 90ms, .hops = 2, .via = Address{8}};
+    after(2s, moved);
+    EXPECT_FALSE(reports.is_urgent(now) || reports.has_settled(now));
+    after(4s, moved);
+    EXPECT_TRUE(reports.has_settled(now));
 }
 
 }  // namespace

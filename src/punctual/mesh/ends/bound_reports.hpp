@@ -10,12 +10,15 @@ class BoundReports {
 public:
     /// Takes the router's word as it is now, and steadies it: a doubt is of the path that was told, until the sensor
     /// has left that for longer than a passing detour takes.
-    void follow(Instant now, PathReport& path) {
+    void follow(Instant now, PathReport& path, Duration deadline) {
         const bool moved = told_.hops > 0 && (path.via != told_.via || path.hops != told_.hops);
         moved_at_ = moved ? std::min(moved_at_, now) : never;
         const bool doubts_now = path.strict_verdict != Verdict::fits;
         // The doubt of a path that it has left must not be told of the new one.
         if (has_moved(now) && !doubts_now) forecast_ = {};
+        // The stated bound has a margin, which a path needs to come out of a doubt, and not to stay out of one.
+        if (!doubts_now && !has_moved(now) && path.bound.value_or(Duration::max()) > deadline)
+            path.strict_verdict = verdict_;
         path.strict_verdict = verdict_ = forecast_.follow(now, path.strict_verdict);
         if (moved && !has_moved(now) && verdict_ != Verdict::fits) {
             path.via = told_.via;

@@ -128,7 +128,7 @@ std::optional<PathReport> Source::assess(Instant now) {
     const Verdict before = std::exchange(verdict_, forecast_.follow(now, path_->verdict));
     if (now < over_rate_until_) verdict_ = Verdict::over_rate;
     path_->verdict = verdict_;
-    bound_reports_.follow(now, *path_);
+    bound_reports_.follow(now, *path_, flow_.deadline);
     review_bound(now);
     review_tenure(now);
     review_starvation(now, offered);

@@ -15,7 +15,8 @@ constexpr Duration news_life = 20s;
 constexpr int rounded_ticks = 11;
 /// A new way's first failures are those of neighbours that have not yet switched.
 constexpr int settling_cycles = 30;
-/// Of the misses that a flow may have, its bound counts on this share. The rest is for the error of measured chances.
+/// Of the misses that a flow may have, its stated bound counts on this share. The rest is for the error of measured
+/// chances, and keeps a verdict from coming and going with that error: see `BoundReports`.
 constexpr double trusted_share = 0.8;
 /// A link that fails more than this is to blame for a bound that does not fit.
 constexpr double weak_success = 0.8;
@@ -141,7 +142,7 @@ std::optional<Duration> BoundsUp::bound(const Hop& hop, const LateChances& exces
     const auto is_enough = [&](Duration time) {
         double sum = 0;
         for (const Duration planned : hop.longest) sum += excess.over(time - planned);
-        return sum <= trusted_share * (1 - q) * static_cast<double>(hop.longest.size());
+        return sum <= (1 - q) * static_cast<double>(hop.longest.size());
     };
     Duration enough = hop.longest.back() + excess.longest();
     if (enough >= ClassBounds::none || !is_enough(enough)) return std::nullopt;
@@ -157,9 +158,10 @@ PathReport BoundsUp::assess(Instant now, const WaysUp::Way& way, Duration wait, 
     const LinkState& link = *way.link;
     const Hop& hop = hops_.at(place_of(link.plan.neighbour));
     const LateChances chances(excess(now, link) + PathDelay{wait}, step());
-    PathReport report{.bound = bound(hop, chances, flow.q), .hops = link.plan.hops, .via = link.plan.neighbour};
+    const double cautious_q = 1 - trusted_share * (1 - flow.q);
+    PathReport report{.bound = bound(hop, chances, cautious_q), .hops = link.plan.hops, .via = link.plan.neighbour};
     const auto fits = [&](const std::optional<Duration>& time) { return time && *time <= flow.deadline; };
-    if (fits(report.bound)) return report;
+    if (fits(report.bound) || fits(bound(hop, chances, flow.q))) return report;
     const LateChances idle(hop.meter.plan().delay(step()) + planned_beyond(link), step());
     report.strict_verdict = !fits(bound(hop, idle, flow.q)) ? Verdict::path_too_slow
                             : ways_.success < weak_success  ? Verdict::weak_link
