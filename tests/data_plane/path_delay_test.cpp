@@ -42,10 +42,12 @@ TEST(PathDelay, FiveLossyHopsGetTheirTrueQuantileAndChebyshevOverHalfAsMuchAgain
     const PathDelay path = 5 * PlannedHop{.gap = cycle, .success = 0.9F}.delay(step);
     // Of five such hops, 11.4% of messages fail twice or more in all, and 2.6% three times or more.
     EXPECT_EQ(chances(path).bound(0.95), 2 * cycle);
-    EXPECT_GT(chebyshev_bound(path, step, 0.95), 3 * cycle);
+    EXPECT_GT(LateChances::chebyshev(path, step).bound(0.95), 3 * cycle);
 }
 
-TEST(PathDelay, ChebyshevAddsItsDeviations) { EXPECT_EQ(chebyshev_bound({10ms, {4}}, 1ms, 0.5), 10ms + 4ms + 2ms); }
+TEST(PathDelay, ChebyshevAddsItsDeviations) {
+    EXPECT_EQ(LateChances::chebyshev({10ms, {4}}, 1ms).bound(0.5), 10ms + 4ms + 2ms);
+}
 
 TEST(PathDelay, ANormalDelayIsCovered) {
     for (const Duration deviation : {Duration(1ms), Duration(20ms)})

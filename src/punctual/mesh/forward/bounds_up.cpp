@@ -124,13 +124,17 @@ PathDelay BoundsUp::excess(Instant now, const LinkState& link) const {
            (now < link.news_at + news_life ? link.news.excess : planned_beyond(link));
 }
 
-LateChances BoundsUp::late_chances(Instant now, const LinkState& link) const { return {excess(now, link), step()}; }
+LateChances BoundsUp::chances_of(const PathDelay& delay) const {
+    return fitted_.chebyshev > 0 ? LateChances::chebyshev(delay, step()) : LateChances(delay, step());
+}
+
+LateChances BoundsUp::late_chances(Instant now, const LinkState& link) const { return chances_of(excess(now, link)); }
 
 ClassBounds BoundsUp::class_bounds(Instant now, const LinkState& link) const {
     if (!ways_.works(now, link)) return {};
     const Hop& hop = hops_.at(place_of(link.plan.neighbour));
     const PathDelay path = excess(now, link);
-    if (std::exchange(hop.rates, path.rates) != path.rates) hop.bounds = ClassBounds({{.rates = path.rates}, step()});
+    if (std::exchange(hop.rates, path.rates) != path.rates) hop.bounds = ClassBounds(chances_of({.rates = path.rates}));
     return hop.bounds.plus(path.base);
 }
 
@@ -157,12 +161,12 @@ PathReport BoundsUp::assess(Instant now, const WaysUp::Way& way, Duration wait, 
                             Duration pace) const {
     const LinkState& link = *way.link;
     const Hop& hop = hops_.at(place_of(link.plan.neighbour));
-    const LateChances chances(excess(now, link) + PathDelay{wait}, step());
+    const LateChances chances = chances_of(excess(now, link) + PathDelay{wait});
     const double cautious_q = 1 - trusted_share * (1 - flow.q);
     PathReport report{.bound = bound(hop, chances, cautious_q), .hops = link.plan.hops, .via = link.plan.neighbour};
     const auto fits = [&](const std::optional<Duration>& time) { return time && *time <= flow.deadline; };
     if (fits(report.bound) || fits(bound(hop, chances, flow.q))) return report;
-    const LateChances idle(hop.meter.plan().delay(step()) + planned_beyond(link), step());
+    const LateChances idle = chances_of(hop.meter.plan().delay(step()) + planned_beyond(link));
     report.strict_verdict = !fits(bound(hop, idle, flow.q)) ? Verdict::path_too_slow
                             : ways_.success < weak_success  ? Verdict::weak_link
                                                             : Verdict::busy_relay;

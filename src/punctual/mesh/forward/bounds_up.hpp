@@ -65,6 +65,7 @@ private:
     void measure(Instant now, Queued& item, Duration excess, float share = 1);
     void add_sample(Instant now, const Queued& item, Duration excess, float weight);
     [[nodiscard]] PathDelay excess(Instant now, const LinkState& link) const;
+    [[nodiscard]] LateChances chances_of(const PathDelay& delay) const;
     /// The excess from the link's far end on, as the plan expects it.
     [[nodiscard]] PathDelay planned_beyond(const LinkState& link) const;
     /// On the whole delay of a reading that may come at any instant.

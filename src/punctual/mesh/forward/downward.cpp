@@ -173,10 +173,14 @@ CurveSum Downward::delay(Instant now, const Way& way, std::uint8_t priority) con
     return {way.link->meter_for(priority).chances(now), beyond(now, way)};
 }
 
+std::optional<Duration> Downward::bound_of(const CurveSum& path, double q) const {
+    return fitted_.chebyshev > 0 ? path.chebyshev_bound(q) : path.bound(q);
+}
+
 Duration Downward::hurried_bound(Instant now, const Way& way, const Message& command) const {
     if (now >= way.bound_at + DelayMeter::tick || way.news_at > way.bound_at || way.q_class != command.q_class) {
         const CurveSum path(way.link->hurried.chances(now), beyond(now, way));
-        way.bound = path.bound(q_classes.at(command.q_class)).value_or(ClassBounds::none);
+        way.bound = bound_of(path, q_classes.at(command.q_class)).value_or(ClassBounds::none);
         way.bound_at = now;
         way.q_class = command.q_class;
     }
@@ -420,13 +424,13 @@ std::optional<Downward::Assessment> Downward::assess(Instant now, const FlowSpec
     const auto behind_queues = [&](const std::optional<Duration>& bound) {
         return bound ? std::optional(*bound + wait + queues_beyond(now, *way)) : bound;
     };
-    Assessment result{{.bound = behind_queues(path.bound(flow.q)),
+    Assessment result{{.bound = behind_queues(bound_of(path, flow.q)),
                        .chebyshev_bound = behind_queues(path.chebyshev_bound(flow.q)),
                        .hops = way->hops,
                        .via = way->next},
                       !works(now, *way) || link.failures() >= failures_to_leave};
     const auto fits = [&](const std::optional<Duration>& bound) { return bound && *bound <= flow.deadline; };
-    if (fits(behind_queues(path.bound(verdict_q(flow.q, flow.period))))) return result;
+    if (fits(behind_queues(bound_of(path, verdict_q(flow.q, flow.period))))) return result;
     double chance = 0;
     for (std::size_t index = 0; index < link.windows.size(); ++index)
         chance = std::max(chance, link.window_chance(now, index));

@@ -95,6 +95,7 @@ private:
     /// Nothing unless commands have lately gone last, here or further on.
     [[nodiscard]] std::optional<CurveSum> whole_delay(Instant now, FlowId flow, const Way& way,
                                                       std::uint8_t priority) const;
+    [[nodiscard]] std::optional<Duration> bound_of(const CurveSum& path, double q) const;
     /// From the first bit of the command's next try, or `ClassBounds::none`.
     [[nodiscard]] Duration hurried_bound(Instant now, const Way& way, const Message& command) const;
     [[nodiscard]] Heading heading(Instant now, const Queued& item, Instant from) const;

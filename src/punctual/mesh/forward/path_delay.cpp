@@ -43,12 +43,6 @@ PathDelay operator*(int hops, PathDelay delay) {
     return delay;
 }
 
-std::optional<Duration> chebyshev_bound(const PathDelay& delay, Duration step, double q) {
-    const double late = 1 - q - delay.rates.back();
-    if (late <= 0) return std::nullopt;
-    return delay.mean(step) + scaled(delay.deviation(step), std::sqrt((1 - late) / late));
-}
-
 // Panjer's recursion (ASTIN Bulletin, 1981) for the chance that the setbacks come to exactly so many steps.
 LateChances::LateChances(const PathDelay& delay, Duration step) : base_(delay.base), step_(step) {
     const double dropped = -std::expm1(-static_cast<double>(delay.rates.back()));
@@ -66,6 +60,19 @@ LateChances::LateChances(const PathDelay& delay, Duration step) : base_(delay.ba
         left -= exactly[last_];
         over_[last_] = static_cast<float>(left);
     }
+}
+
+LateChances LateChances::chebyshev(const PathDelay& delay, Duration step) {
+    LateChances chances({delay.base}, step);
+    const double mean = to_ms(delay.mean(step) - delay.base);
+    const double variance = std::pow(to_ms(delay.deviation(step)), 2);
+    chances.last_ = most_steps;
+    for (std::size_t steps = 0; steps <= most_steps; ++steps) {
+        const double lead = std::max(static_cast<double>(steps) * to_ms(step) - mean, 0.0);
+        const double late = variance > 0 ? variance / (variance + lead * lead) : 0;
+        chances.over_[steps] = static_cast<float>(std::min(late + delay.rates.back(), 1.0));
+    }
+    return chances;
 }
 
 double LateChances::over(Duration limit) const {

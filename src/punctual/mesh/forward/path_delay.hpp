@@ -48,13 +48,12 @@ struct PathDelay {
     friend PathDelay operator*(int hops, PathDelay delay);
 };
 
-/// Cantelli's one-sided form: P(X >= mean + k deviations) <= 1 / (1 + k^2). Nothing if the drops alone exceed 1 - q.
-std::optional<Duration> chebyshev_bound(const PathDelay& delay, Duration step, double q);
-
 /// The distribution of a `PathDelay`.
 class LateChances {
 public:
     LateChances(const PathDelay& delay, Duration step);
+    /// From its mean and deviation alone, by Cantelli's one-sided form: P(X >= mean + k deviations) <= 1 / (1 + k^2).
+    static LateChances chebyshev(const PathDelay& delay, Duration step);
 
     /// The most that the chance can be of a delay over `limit`, or of a drop.
     [[nodiscard]] double over(Duration limit) const;

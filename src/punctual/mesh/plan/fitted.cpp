@@ -97,6 +97,8 @@ void Fitted::set(std::string_view assignment) {
                             FIELD(upward.least_spill_chance),
                             FIELD(upward.least_spill_success),
                             FIELD(upward.hopeful_q),
+                            FIELD(upward.chebyshev),
+                            FIELD(downward.chebyshev),
                             FIELD(upward.crowded_success),
                             FIELD(upward.learning_rate),
                             FIELD(upward.cost_of_waiting),

@@ -200,6 +200,9 @@ struct Fitted {
         double cost_of_harm = 2;        ///< For sending a message back, or to a relay that sheds its rank.
         /// In place of `cost_of_a_detour` for a whole appointment's load, which fills each further hop too.
         double cost_of_a_loaded_detour = 0.3;
+        /// 1 takes Chebyshev's bound on the same measurements, as a baseline to compare with. It is looser, and so off
+        /// (journal/setbacks.md).
+        double chebyshev = 0;
     } upward;
 
     /// The choice of a window for commands. Costs are in ticks of waiting for it.
@@ -219,6 +222,7 @@ struct Fitted {
         /// A relay's appointments are less full than a gateway's, and later hops may have no clear window at all.
         double relay_slack_in_hand = cycle_ticks * 0.6;
         double random_window_cost = 3;  ///< At random, so that senders that have collided part.
+        double chebyshev = 0;           ///< As for `Upward`.
     } downward;
 
     /// Takes a text such as "tree.hop_cost=0.2". Throws std::invalid_argument for an unknown name or a bad number.
