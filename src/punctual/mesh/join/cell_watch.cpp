@@ -21,6 +21,7 @@ void CellWatch::on_beacon(const Reception& reception) {
 }
 
 bool CellWatch::is_free(std::size_t radio, Instant from, Duration length) const {
+    if (state_.runner.active() == nullptr) return true;
     const Timing& timing = state_.timing;
     const Duration window_length = timing.window_ticks() * timing.tick;
     const Duration phase = state_.network(from - window_length).time_since_epoch() % timing.cycle();
@@ -32,41 +33,48 @@ bool CellWatch::is_free(std::size_t radio, Instant from, Duration length) const 
            state_.next_gap(radio, from, length) == from;
 }
 
-std::optional<CellWatch::Watched> CellWatch::next_of(Instant from, Address device) const {
+void CellWatch::watch(Instant now, const Timetable::BeaconSlot& slot, Instant spare_until) {
     const Timing& timing = state_.timing;
-    const Timetable::BeaconSlot slot = state_.synced->timetable.next_beacon(device, state_.network(from));
     const Duration margin = 2 * timing.guard;
     const ReceiveWindow window{slot.channel, state_.local(slot.at) - margin, 2 * margin};
-    if (next_ && window.from >= next_->window.from) return std::nullopt;
-    const Instant free_from = window.from - timing.turn;
+    const Instant from = window.from - timing.turn;
     const Instant end = window.from + window.length + timing.frame_time(most_beacon_bytes) + timing.turn;
-    for (std::size_t radio = 0; radio < state_.radios.count(); ++radio) {
-        if (is_free(radio, free_from, end - free_from)) return Watched{radio, window, end};
+    const std::size_t radios = state_.radios.count();
+    for (std::size_t place = 0; place < radios && now < from; ++place) {
+        const std::size_t radio = (static_cast<std::size_t>(slot.number) + place) % radios;
+        if (from < listens_until_.at(radio) || !is_free(radio, from, end - from) ||
+            !state_.open_window(now, radio, window))
+            continue;
+        listens_until_.at(radio) = end;
+        if (end > spare_until) return;
     }
-    return std::nullopt;
 }
 
-Instant CellWatch::run(Instant now) {
-    if (devices_.empty() || !state_.synced || !state_.time || state_.runner.active() == nullptr) {
-        next_.reset();
+Instant CellWatch::run(Instant now, bool surveys) {
+    if (devices_.empty() || !state_.synced || (state_.runner.active() == nullptr && !surveys)) {
+        turn_.reset();
         return never;
     }
-    if (now < rests_until_) return rests_until_;
-    if (next_ && now < next_->window.from - state_.timing.turn) state_.open_window(now, next_->radio, next_->window);
-
-    const Instant from = std::max(now, next_ ? next_->end : now) + state_.timing.turn + cell_order_lead;
-    next_.reset();
-    const Duration period = Timetable::beacon_period(state_.timing);
-    const auto turn = static_cast<std::size_t>(state_.network(now).time_since_epoch() / (periods_for_a_turn * period));
-    const std::size_t watched = std::min(devices_.size(), most_watched);
-    for (std::size_t place = turn * watched; place < (turn + 1) * watched; ++place) {
-        if (const auto next = next_of(from, devices_[place % devices_.size()])) next_ = next;
+    const Timetable& timetable = state_.synced->timetable;
+    const NetworkTime time = state_.network(now);
+    const std::size_t watched = surveys ? devices_.size() : std::min(devices_.size(), most_watched);
+    const std::size_t first =
+        watched * (time.time_since_epoch() / (periods_for_a_turn * Timetable::beacon_period(state_.timing)));
+    if (const Turn turn{first, first + watched}; std::exchange(turn_, turn) != turn) {
+        agenda_.clear();
+        for (std::size_t place = turn.first; place < turn.second; ++place) {
+            const Address device = devices_[place % devices_.size()];
+            agenda_.emplace(timetable.next_beacon(device, time).at, device);
+        }
     }
-    // Each device's next beacon only was considered, so later ones need another look.
-    const Instant horizon = now + period / 8;
-    if (next_ && next_->window.from > horizon) next_.reset();
-    return rests_until_ =
-               next_ ? next_->window.from - state_.timing.turn - cell_order_lead : horizon - 2 * cell_order_lead;
+    const Duration lead = 2 * state_.timing.guard + state_.timing.turn + cell_order_lead;
+    while (agenda_.begin()->first <= time + lead) {
+        const auto [at, device] = agenda_.extract(agenda_.begin()).value();
+        agenda_.emplace(timetable.next_beacon(device, std::max(at, time) + state_.timing.tick).at, device);
+        // Each radio has its own multipath, so a survey needs the samples of all.
+        watch(now, timetable.next_beacon(device, at), surveys ? state_.local(agenda_.begin()->first - lead) : now);
+    }
+    return state_.local(agenda_.begin()->first - lead);
 }
 
 }  // namespace punctual::mesh

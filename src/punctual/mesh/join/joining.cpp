@@ -145,7 +145,7 @@ public:
         due = std::min(due, caller.run(now));
         due = std::min(due, tune(now));
         due = std::min(due, watch_.run(now));
-        due = std::min(due, cell.run(now));
+        due = std::min(due, cell.run(now, came_late && late_survey_end == never));
         // A parcel's frame would drown the answers to a call.
         const Instant radio_needed_at = caller.is_free() && state.synced ? beacons.next_scheduled() : now;
         const Instant parcels_due = parcels.run(now, radio_needed_at);

@@ -159,7 +159,7 @@ bool Changeover::is_due(Instant now, const Change& change, const Progress& progr
         return progress.carried >= served ||
                has_stalled(progress.devices <= small_plant ? patience_with_many : patience_with_a_crowd);
     }
-    if (change.is_urgent) return true;
+    if (change.is_urgent) return now >= watch.nearly_all_at;
     return now >= watch.nearly_all_at + settling_time(change, progress) &&
            (change.kind == Change::Kind::comeback || progress.carried == progress.devices || has_stalled(patience));
 }
@@ -262,6 +262,10 @@ std::optional<Layout> Changeover::review(Instant now, bool is_planning) {
         const double enough = change.absent ? enough_for_a_standby : nearly_all;
         if (static_cast<double>(progress.carried) >= enough * static_cast<double>(progress.devices))
             watch.nearly_all_at = std::min(watch.nearly_all_at, now);
+        // The last parts of a large plan may take tens of seconds over the trunks that it is to relieve.
+        if (change.is_urgent && !layout.regions.empty() && progress.devices > small_plant &&
+            static_cast<double>(progress.carried) >= enough_for_a_standby * static_cast<double>(progress.devices))
+            watch.nearly_all_at = std::min(watch.nearly_all_at, now + patience * Timing(view_.hardware).cycle());
         // Devices that have restarted don't know which plan to go back to.
         const bool is_forgotten = change.kind == Change::Kind::comeback && watch.nearly_all_at == never;
         const bool is_dropped = is_forgotten || is_overtaken(now, change);
