@@ -6,8 +6,8 @@ namespace punctual::mesh::bound_reports_test {
 namespace {
 
 constexpr Duration deadline = 100ms;
-constexpr PathReport ample{.bound = 90ms, .hops = 3, .via = Address{7}};
-constexpr PathReport only_just{.bound = 105ms, .hops = 3, .via = Address{7}};
+constexpr PathReport ample{.bound = 85ms, .hops = 3, .via = Address{7}};
+constexpr PathReport only_just{.bound = 98ms, .hops = 3, .via = Address{7}};
 constexpr PathReport doubtful{.bound = 130ms, .hops = 3, .via = Address{7}, .strict_verdict = Verdict::busy_relay};
 constexpr PathReport detour{.bound = 160ms, .hops = 4, .via = Address{8}, .strict_verdict = Verdict::path_too_slow};
 
@@ -25,11 +25,13 @@ struct SlowSensorsReports : testing::Test {
     BoundReports reports;
 };
 
-TEST_F(SlowSensorsReports, ABoundThatOnlyJustFitsNeitherBeginsNorEndsADoubt) {
+TEST_F(SlowSensorsReports, ABoundThatOnlyJustFitsEndsADoubtOnlyAfterAWhile) {
     EXPECT_EQ(after(5s, only_just).strict_verdict, Verdict::fits);
     EXPECT_EQ(after(2s, doubtful).strict_verdict, Verdict::busy_relay);
     EXPECT_EQ(after(5s, only_just).strict_verdict, Verdict::busy_relay);
     EXPECT_EQ(after(2s, ample).strict_verdict, Verdict::fits);
+    after(2s, doubtful);
+    EXPECT_EQ(after(18s, only_just).strict_verdict, Verdict::fits);
 }
 
 TEST_F(SlowSensorsReports, ADoubtIsOfANewPathOnlyOnceTheDetourHasLasted) {

@@ -16,9 +16,10 @@ public:
         const bool doubts_now = path.strict_verdict != Verdict::fits;
         // The doubt of a path that it has left must not be told of the new one.
         if (has_moved(now) && !doubts_now) forecast_ = {};
-        // The stated bound has a margin, which a path needs to come out of a doubt, and not to stay out of one.
-        if (!doubts_now && !has_moved(now) && path.bound.value_or(Duration::max()) > deadline)
-            path.strict_verdict = verdict_;
+        if (doubts_now) doubted_at_ = now;
+        // A bound that hovers at the deadline would otherwise get the flow marked again and again.
+        const bool hovers = path.bound > scaled(deadline, clear_share) && now < doubted_at_ + hovering_time;
+        if (!doubts_now && hovers && !has_moved(now) && verdict_ != Verdict::fits) path.strict_verdict = verdict_;
         path.strict_verdict = verdict_ = forecast_.follow(now, path.strict_verdict);
         if (moved && !has_moved(now) && verdict_ != Verdict::fits) {
             path.via = told_.via;
@@ -49,6 +50,9 @@ private:
     static constexpr Duration repeat_gap = 2500ms;
     /// A change of plan moves many sensors at once, and the air is short for a few seconds after it.
     static constexpr Duration settling_time = 5s;
+    /// A doubt ends when the bound is within this share of the deadline, or has fitted for as long as a hop's record.
+    static constexpr double clear_share = 0.9;
+    static constexpr Duration hovering_time = 16s;
 
     [[nodiscard]] bool has_moved(Instant now) const { return moved_at_ <= now - Forecast::time_to_give_up; }
 
@@ -56,6 +60,7 @@ private:
     Verdict verdict_ = Verdict::fits;
     PathReport told_;
     Instant told_at_;
+    Instant doubted_at_ = Instant::min();
     Instant doubt_told_at_ = Instant::min();
     Instant moved_at_ = never;  ///< Since when the path has not been the one that was told.
 };

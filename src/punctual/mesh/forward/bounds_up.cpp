@@ -15,8 +15,7 @@ constexpr Duration news_life = 20s;
 constexpr int rounded_ticks = 11;
 /// A new way's first failures are those of neighbours that have not yet switched.
 constexpr int settling_cycles = 30;
-/// Of the misses that a flow may have, its stated bound counts on this share. The rest is for the error of measured
-/// chances, and keeps a verdict from coming and going with that error: see `BoundReports`.
+/// Of the misses that a flow may have, its bound counts on this share. The rest is for the error of measured chances.
 constexpr double trusted_share = 0.8;
 /// A link that fails more than this is to blame for a bound that does not fit.
 constexpr double weak_success = 0.8;
@@ -165,7 +164,7 @@ PathReport BoundsUp::assess(Instant now, const WaysUp::Way& way, Duration wait, 
     const double cautious_q = 1 - trusted_share * (1 - flow.q);
     PathReport report{.bound = bound(hop, chances, cautious_q), .hops = link.plan.hops, .via = link.plan.neighbour};
     const auto fits = [&](const std::optional<Duration>& time) { return time && *time <= flow.deadline; };
-    if (fits(report.bound) || fits(bound(hop, chances, flow.q))) return report;
+    if (fits(report.bound)) return report;
     const LateChances idle = chances_of(hop.meter.plan().delay(step()) + planned_beyond(link));
     report.strict_verdict = !fits(bound(hop, idle, flow.q)) ? Verdict::path_too_slow
                             : ways_.success < weak_success  ? Verdict::weak_link
