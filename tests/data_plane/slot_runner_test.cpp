@@ -32,5 +32,25 @@ TEST(SlotRunners, BlameTheHostForARefusedOrderOnlyIfNoAcknowledgementExplainsIt)
     }
 }
 
+/// The lead of a host that has sent a frame in each of 1,000 cycles, of which every `nth` was ordered too late.
+Duration lead_after_refusals(int nth) {
+    const Timing timing{Hardware{}};
+    SlotRunner runner(1, timing);
+    Instant first_bit;
+    for (int cycle = 1; cycle <= 1000; ++cycle) {
+        first_bit += timing.cycle();
+        runner.book({{.first_bit = first_bit}});
+        runner.on_wakeup(runner.next_wakeup(), 100us);
+        EXPECT_TRUE(runner.take_due(runner.next_wakeup(), 0).value().may_go);
+        if (cycle % nth == 0) runner.on_too_late(0, first_bit);
+    }
+    return runner.free_from(first_bit, 0) - first_bit;
+}
+
+TEST(SlotRunners, OrderMuchEarlierForAHostThatIsOftenLateButNotForRareStalls) {
+    EXPECT_GT(lead_after_refusals(10), 2ms);
+    EXPECT_LT(lead_after_refusals(50), 600us);
+}
+
 }  // namespace
 }  // namespace punctual::mesh

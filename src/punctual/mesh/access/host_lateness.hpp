@@ -12,6 +12,7 @@ class HostLateness {
 public:
     void on_wakeup(Duration late) { waking_ = std::clamp(waking_ + (late > waking_ ? rise : -fall), 0us, most); }
     void on_missed_order() { ordering_ = std::min(ordering_ + miss, most); }
+    void on_timely_order() { ordering_ -= std::min(ordering_, relief); }
     void forget(Duration elapsed) { ordering_ -= std::min(ordering_, scaled(elapsed, forgetting)); }
 
     [[nodiscard]] Duration allowance() const { return std::min(waking_ + ordering_, most); }
@@ -21,8 +22,10 @@ private:
     /// These follow the 95th percentile.
     static constexpr Duration rise = 38us;
     static constexpr Duration fall = 2us;
-    /// These settle at one missed order in 5 s, which is under 1% of those for one appointment.
+    /// These settle at 3% of orders missed, or one in 5 s if that is more. No lead helps against a host's rare stalls,
+    /// and one of over a millisecond costs every relayed message a cycle, since its frame is ordered before it comes.
     static constexpr Duration miss = 250us;
+    static constexpr Duration relief = 8us;
     static constexpr double forgetting = 50e-6;
     /// A host that is later than this is frozen, and a longer lead would only delay its messages.
     static constexpr Duration most = 3ms;

@@ -39,7 +39,11 @@ std::optional<SlotRunner::Due> SlotRunner::take_due(Instant now, std::size_t ind
     });
     const bool may_go = !yields && at >= radio.free_from && now <= at - timing_.turn;
     // A host that is always woken on time has found its radio busy for another user.
-    if (may_go && std::exchange(radio.refused, never) != never && lateness_.wakes_late()) lateness_.on_missed_order();
+    if (may_go && std::exchange(radio.refused, never) != never && lateness_.wakes_late()) {
+        lateness_.on_missed_order();
+    } else if (may_go) {
+        lateness_.on_timely_order();
+    }
     return Due{booking, may_go};
 }
 
