@@ -31,7 +31,13 @@ A restore that is killed leaves no `plant.key`, which is copied last, so nothing
 ## The trial
 
 A model that had not written it backed up the running pilot, also with a gateway frozen, and restored it after deleting everything. Every earlier row was back, history warned of the gap, and a later revocation held.
-It also tried a damaged store, a missing list and a restore while the plant ran, and found nothing wrong.
+It also tried a damaged store, a missing list and a restore while the plant ran, and found nothing wrong. Later it was surprised that every flow of the restored plant was refused.
+That is right, since the misses after the backup are unknown, but nothing had said so. Now `restore` does.
+
+## Cost
+
+The pilot ran live with its controller, on a busy machine, and its three stores were padded to 1.5 GiB in all. The backup took 31 s, and none of the 69 admitted flows changed its state.
+The gateways' p99 host delay rose from 0.8 ms to 1.5 ms. Restoring took 3 s from the page cache. That is one run, and no larger plant was tried.
 
 ## What it does not do
 

@@ -59,7 +59,7 @@ private:
         fmt::print(
             "The certificates now hold until {}, and the gateways have theirs.\n"
             "If a client, the air or a devices' host runs from a copy of its folder, copy its new {} there.\n"
-            "Back up the state folder.\n",
+            "Run `punctual backup` now.\n",
             net::date_of(certificates.by_folder().begin()->second.expires), client::credential_file);
         name_shut_out(shut_out);
     }
@@ -73,7 +73,7 @@ private:
         fmt::print(
             "The plant key, each device's key and the hop key are renewed.\n"
             "If devices run from copies of their files, copy those once more: they now lack the old keys.\n"
-            "Back up the state folder.\n");
+            "Run `punctual backup` now.\n");
         name_shut_out(left_out);
     }
 

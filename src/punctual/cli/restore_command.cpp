@@ -32,6 +32,8 @@ public:
             fmt::print("The backup lacks the store of {}, which starts empty.\n", gateway);
         if (!restored.edits.empty())
             fmt::print("The plant's files differ from its last lists:\n  {}\n", fmt::join(restored.edits, "\n  "));
+        fmt::print(
+            "Misses since then are unknown, so each flow is carried but refused until its budget has refilled.\n");
         if (!settings_.is_drill) {
             fmt::print(
                 "Later revocations and renewals count only if they were made on this machine. Repeat any others.\n");
