@@ -31,6 +31,9 @@ TEST(Merging, TakesASlowFlowsFirstSerialsButNotThoseOfARestart) {
     Merging relay;
     relay.on_taken(start, gateway, {.serial = 3});
     EXPECT_TRUE(relay.allows(start + 4s, gateway, {.serial = 4}));
+    EXPECT_TRUE(relay.allows(start + 4s, gateway, {.kind = Kind::proof, .serial = 3}));
+    EXPECT_FALSE(relay.allows(start + 4s, gateway, {.serial = 2}));
+    relay.on_taken(start, gateway, {.serial = 0});
     EXPECT_FALSE(relay.allows(start + 4s, gateway, {.serial = 0}));
 }
 

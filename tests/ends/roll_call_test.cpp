@@ -112,8 +112,9 @@ TEST_F(RollCalls, AreSoonNotSignedByAFlowThatTheGatewayNeverKnew) {
 
 TEST(Siblings, KeepTheirWholeSerialsAndVerdicts) {
     constexpr Serial own = 7 * serial_block + 5;
-    ProofBody body{.verdict = Verdict::busy_relay, .siblings = {{FlowId{1}, own + 9}}};
-    EXPECT_EQ(encode(body, own).size(), 1 + 4);
+    ProofBody body{.verdict = Verdict::busy_relay, .siblings = {{FlowId{290}, own + 9, Verdict::busy_relay}}};
+    EXPECT_EQ(encode(body, own, FlowId{300}).size(), 1 + 3);
+    EXPECT_EQ(decode_proof(encode(body, own, FlowId{300}), own, FlowId{300}).value().siblings, body.siblings);
     body.siblings.assign(ProofBody::most_siblings, {FlowId{65'000}, ~Serial{0}, Verdict::shed});
     for (const Serial serial : {own, Serial{0}}) {
         const ProofBody got = decode_proof(encode(body, serial), serial).value();
@@ -132,8 +133,8 @@ TEST(Siblings, OfAnotherDeviceOrChangedOnTheWayAreNotBelieved) {
     Sink sink(plant_key, log, drops);
     sink.set_directory(directory);
     const ProofBody body{.siblings = {{FlowId{11}, 3}, {foreign.id, 3}, {valve_flow.id, 3}}};
-    const Message heartbeat = make_message(Kind::proof, slow_flow(10), 1, encode(body, 1), start + notice_life,
-                                           MessageKey(keys_of(device_address).device));
+    const Message heartbeat = make_message(Kind::proof, slow_flow(10), 1, encode(body, 1, FlowId{10}),
+                                           start + notice_life, MessageKey(keys_of(device_address).device));
     for (std::size_t byte = 0; byte < heartbeat.payload.size(); ++byte) {
         Message changed = heartbeat;
         changed.payload[byte] ^= 1;

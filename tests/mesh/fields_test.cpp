@@ -77,7 +77,7 @@ TEST(ProofBodies, OfAnyOtherLengthOrWithAnUnknownVerdictAreRefused) {
     };
     Payload report = encode(ProofBody{.report = ProofBody::Report{}});
     EXPECT_FALSE(decode_proof({}));
-    EXPECT_EQ(sizes_taken(encode(ProofBody{})), (std::vector<std::size_t>{1, 5, 9, 13, 17}));
+    EXPECT_EQ(sizes_taken(encode(ProofBody{})), (std::vector<std::size_t>{1, 6, 11, 16, 21}));
     EXPECT_EQ(sizes_taken(encode(ProofBody{.short_gap = 0us})), std::vector<std::size_t>{2});
     EXPECT_EQ(sizes_taken(report), (std::vector{report.size(), report.size() + 1}));
     // An unknown verdict, and an unknown state.

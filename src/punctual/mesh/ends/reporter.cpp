@@ -179,7 +179,7 @@ void Reporter::submit(Instant now, Serial next_serial, ProofBody body, Haste has
     sent_at_ = now;
     const Occasions occasions = carrier_.occasions();
     body.beat = take_beat(now, occasions, body.is_heartbeat());
-    const Payload payload = encode(body, next_serial);
+    const Payload payload = encode(body, next_serial, flow_.id);
     const Instant expires = now + notice_life;
     Message proof = make_message(Kind::proof, flow_, next_serial, payload, expires, key_, false, false,
                                  occasions.of_proof(view(payload), expires));

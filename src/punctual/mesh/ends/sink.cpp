@@ -287,7 +287,8 @@ bool Sink::take_proof(Instant now, const FlowSpec& spec, const Message& message,
     if (is_listed(message.flow)) listener_.on_proof(now, proof);
     if (body->siblings.empty()) return true;
     // Their serials are known only now.
-    for (const ProofBody::Sibling& sibling : decode_proof(contents.payload, *serial).value_or(ProofBody{}).siblings)
+    for (const ProofBody::Sibling& sibling :
+         decode_proof(contents.payload, *serial, message.flow).value_or(ProofBody{}).siblings)
         take_sibling(now, sibling, listing, proof);
     return true;
 }

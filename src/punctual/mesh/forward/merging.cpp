@@ -33,8 +33,10 @@ bool Merging::allows(Instant now, Address gateway, const Message& message) const
     const Instant taken_at = message.kind == Kind::proof ? flow->taken_at : flow->payload_taken_at;
     if (taken_at <= now - long_memory) return false;
     // A device that has restarted begins a block that the gateway may not know of, and sends no bare proof at first.
-    if (!message.brief)
-        return is_bare_proof(message) || message.serial % serial_block > std::min<Serial>(flow->place, serial_page);
+    if (!message.brief) {
+        const Serial place = message.serial % serial_block;
+        return is_bare_proof(message) || place >= std::clamp<Serial>(flow->place, 1, serial_page + 1);
+    }
     const Serial skipped = (message.serial - flow->serial - 1) % serial_page;
     return skipped < (taken_at > now - brief_memory ? longest_step : 1);
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "punctual/mesh/frame/bits.hpp"
 #include "punctual/mesh/frame/short_time.hpp"
@@ -174,26 +175,32 @@ bool take_report(ByteReader& reader, ProofBody::Report& report) {
            report.meaning != Meaning::unstated;
 }
 
-void put_sibling(Payload& payload, const ProofBody::Sibling& sibling, Serial block) {
-    const bool unfit = sibling.verdict != Verdict::fits;
-    const bool apart = sibling.next_serial / serial_block != block;
-    put_uint(payload, number(sibling.flow), 2);
-    put_uint(payload, sibling.next_serial % serial_block | (unfit ? has_verdict : 0) | (apart ? has_block : 0), 2);
-    if (unfit) payload.push_back(number(sibling.verdict));
+void put_sibling(Payload& payload, const ProofBody::Sibling& sibling, const ProofBody::Sibling& signer) {
+    const int step = number(sibling.flow) - number(signer.flow);
+    const bool is_near = step != 0 && std::in_range<std::int8_t>(step);
+    const bool differs = sibling.verdict != signer.verdict;
+    const bool apart = sibling.next_serial / serial_block != signer.next_serial / serial_block;
+    payload.push_back(static_cast<std::uint8_t>(is_near ? step : 0));
+    if (!is_near) put_uint(payload, number(sibling.flow), 2);
+    put_uint(payload, sibling.next_serial % serial_block | (differs ? has_verdict : 0) | (apart ? has_block : 0), 2);
+    if (differs) payload.push_back(number(sibling.verdict));
     if (apart) put_count(payload, sibling.next_serial / serial_block);
 }
 
-bool take_sibling(ByteReader& reader, ProofBody::Sibling& sibling, Serial block) {
-    sibling.flow = static_cast<FlowId>(reader.take_uint(2));
+bool take_sibling(ByteReader& reader, ProofBody::Sibling& sibling, const ProofBody::Sibling& signer) {
+    const auto step = static_cast<std::int8_t>(reader.take_uint(1));
+    sibling.flow =
+        step != 0 ? static_cast<FlowId>(number(signer.flow) + step) : static_cast<FlowId>(reader.take_uint(2));
     const std::uint64_t word = reader.take_uint(2);
-    if ((word & has_verdict) != 0) sibling.verdict = static_cast<Verdict>(reader.take_uint(1));
-    sibling.next_serial = ((word & has_block) != 0 ? take_count(reader) : block) * serial_block + word % serial_block;
+    sibling.verdict = (word & has_verdict) != 0 ? static_cast<Verdict>(reader.take_uint(1)) : signer.verdict;
+    const Serial block = (word & has_block) != 0 ? take_count(reader) : signer.next_serial / serial_block;
+    sibling.next_serial = block * serial_block + word % serial_block;
     return sibling.verdict <= Verdict::over_rate;
 }
 
 }  // namespace
 
-Payload encode(const ProofBody& proof, Serial serial) {
+Payload encode(const ProofBody& proof, Serial serial, FlowId flow) {
     const std::uint8_t code = proof.report ? report_code : proof.is_heartbeat() ? number(proof.verdict) : gap_code;
     Payload payload{static_cast<std::uint8_t>(code * ProofBody::beats + proof.beat % ProofBody::beats)};
     if (proof.report) {
@@ -203,12 +210,13 @@ Payload encode(const ProofBody& proof, Serial serial) {
     } else if (proof.fail_safes) {
         std::ranges::copy(encoded(*proof.fail_safes), std::back_inserter(payload));
     } else {
-        for (const ProofBody::Sibling& sibling : proof.siblings) put_sibling(payload, sibling, serial / serial_block);
+        for (const ProofBody::Sibling& sibling : proof.siblings)
+            put_sibling(payload, sibling, {flow, serial, proof.verdict});
     }
     return payload;
 }
 
-std::optional<ProofBody> decode_proof(const Payload& payload, Serial serial) {
+std::optional<ProofBody> decode_proof(const Payload& payload, Serial serial, FlowId flow) {
     ByteReader reader(view(payload));
     const std::uint64_t first = reader.take_uint(1);
     const std::uint64_t code = first / ProofBody::beats;
@@ -224,7 +232,7 @@ std::optional<ProofBody> decode_proof(const Payload& payload, Serial serial) {
     } else {
         proof.verdict = static_cast<Verdict>(code);
         while (sound && reader.left() > 0 && proof.siblings.size() < ProofBody::most_siblings)
-            sound = take_sibling(reader, proof.siblings.emplace_back(), serial / serial_block);
+            sound = take_sibling(reader, proof.siblings.emplace_back(), {flow, serial, proof.verdict});
     }
     return sound && reader.ok() && reader.left() == 0 ? std::optional(proof) : std::nullopt;
 }

@@ -53,8 +53,8 @@ struct ProofBody {
     }
 };
 
-/// Siblings are shorter in the block of the message's own `serial`.
-Payload encode(const ProofBody& proof, Serial serial = 0);
-std::optional<ProofBody> decode_proof(const Payload& payload, Serial serial = 0);
+/// Siblings are shorter in the block of the message's own `serial`, near its `flow`, and with its verdict.
+Payload encode(const ProofBody& proof, Serial serial = 0, FlowId flow = {});
+std::optional<ProofBody> decode_proof(const Payload& payload, Serial serial = 0, FlowId flow = {});
 
 }  // namespace punctual::mesh
