@@ -6,7 +6,6 @@
 #include <set>
 
 #include "punctual/core/random.hpp"
-#include "support/known_issue.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -80,12 +79,13 @@ TEST_F(Queues, WhenFullDropARepeatUncountedThenWhatNoBoundFitsAndKeepAProofOfLif
     EXPECT_THAT(held(), ElementsAre(3, 5, 6, 7));
 }
 
-TEST_F(Queues, KnownIssueLesserProofsAndLateReadingsPushOutReadingsOfPriority0) {
+TEST_F(Queues, LesserProofsAndLateReadingsPushOutNothingOfPriority0) {
     for (int flow = 1; flow < 5; ++flow) push(flow, Kind::reading, 50ms, 0);
     push(5, Kind::proof, 1s, 3);
     push(6, Kind::late_reading, 1s, 3);
-    const auto pushed_out = std::ranges::count_if(dropped, [](int flow) { return flow < 5; });
-    expect_known_issue(pushed_out, {.right = 0, .at_worst = testing::Le(2)});
+    EXPECT_THAT(held(), ElementsAre(1, 2, 3, 4));
+    push(7, Kind::proof, 1s, 0);
+    EXPECT_THAT(held(), testing::Contains(7));
 }
 
 TEST_F(Queues, AnExpiredVitalReadingGoesOnAsLateWithItsTrueAgeAndIsCountedOnce) {

@@ -16,6 +16,7 @@ Message draw_message(Random& random, bool last_hop) {
         message.tenure = random.chance(0.5) ? Tenure::single : static_cast<Tenure>(random.below(17));
         message.q_class = static_cast<std::uint8_t>(random.chance(0.7) ? 1 : random.below(4));
     }
+    if (is_proof && !last_hop && random.chance(0.5)) message.priority = lowest_priority;
     if (message.is_reading()) message.life = random.chance(0.5) ? Life::to_128_ms : static_cast<Life>(random.below(3));
     if (is_proof && !last_hop && random.chance(0.5)) message.life = Life::to_256_ms;
     message.whole_serial = message.goes_down() && random.chance(0.2);

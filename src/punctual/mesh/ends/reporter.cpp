@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "punctual/core/status_timing.hpp"
+#include "punctual/mesh/forward/rank.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -124,7 +125,8 @@ Haste Reporter::haste(Verdict verdict) const {
     if (verdict != Verdict::fits) return {};
     // A faster flow's own readings show each hop's lag in time.
     const bool is_slow_sensor = flow_.direction == Direction::up && flow_.period > timing::heartbeat_gap;
-    return {.urgent = urgent_, .close_clocks = is_slow_sensor && flow_.deadline <= hurry_time};
+    return {
+        .urgent = urgent_, .close_clocks = is_slow_sensor && flow_.deadline <= hurry_time, .vital = is_vital(flow_)};
 }
 
 void Reporter::send_heartbeat(Instant now, Serial next_serial, ProofBody body, Haste siblings) {
@@ -183,6 +185,7 @@ void Reporter::submit(Instant now, Serial next_serial, ProofBody body, Haste has
     const Instant expires = now + notice_life;
     Message proof = make_message(Kind::proof, flow_, next_serial, payload, expires, key_, false, false,
                                  occasions.of_proof(view(payload), expires));
+    proof.priority = haste.vital || is_vital(flow_) ? 0 : lowest_priority;
     proof.urgent = haste.urgent;
     proof.life = haste.close_clocks ? Life::to_256_ms : Life::any;
     carrier_.submit(now, proof);

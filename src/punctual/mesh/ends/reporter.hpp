@@ -11,8 +11,11 @@ namespace punctual::mesh {
 struct Haste {
     bool urgent = false;        ///< None holds it for company.
     bool close_clocks = false;  ///< Each is kept ready for readings that are short of time.
+    bool vital = false;         ///< It speaks for priority 0 or a control loop, and so keeps its place in a full queue.
 
-    Haste operator|(Haste other) const { return {urgent || other.urgent, close_clocks || other.close_clocks}; }
+    Haste operator|(Haste other) const {
+        return {urgent || other.urgent, close_clocks || other.close_clocks, vital || other.vital};
+    }
 };
 
 /// What only a sensor's report has. See `Proof`.

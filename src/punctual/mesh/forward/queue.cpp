@@ -35,10 +35,10 @@ void Queue::push(Instant now, const Message& message, Address from) {
     if (items_.size() <= capacity_) return;
     const auto least = std::ranges::max_element(items_, {}, [](const Queued& item) {
         const Message& held = item.message;
-        // Losing a proof of life costs its flow far more than one miss.
+        // Losing a proof of life costs its flow far more than one miss. But no lesser flow may cost a vital one.
         const bool ordinary = held.kind == Kind::reading || held.kind == Kind::command || held.kind == Kind::receipt;
-        return std::tuple(item.radio == Queued::waiting, item.deliveries > 0, held.is_spare(), ordinary, item.unfit,
-                          item.rank, item.turn);
+        return std::tuple(item.radio == Queued::waiting, item.deliveries > 0, held.is_spare(),
+                          item.unfit || !is_vital(held), ordinary, item.unfit, item.rank, item.turn);
     });
     give_up(now, least - items_.begin(), DropReason::queue_full);
 }

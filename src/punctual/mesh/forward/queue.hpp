@@ -45,6 +45,7 @@ public:
         : capacity_(capacity), drops_(drops), on_loss_(std::move(on_loss)) {}
 
     /// If it is full, the least important goes: a spare one, one that no bound fits, or one of the last rank.
+    /// Proofs of life outlast all but the messages of vital flows.
     void push(Instant now, const Message& message, Address from);
     /// Gives up the waiting messages whose time is over. A vital reading goes on as a late one.
     void expire(Instant now);

@@ -38,6 +38,11 @@ bool is_vital(FlowRank rank) {
            (traffic_class < heavy_class && traffic_class % classes_per_priority == 0);
 }
 
+bool is_vital(const Message& message) {
+    if (message.kind == Kind::proof) return message.priority == 0;
+    return is_vital(rank_of(message.flow, message.priority, 0, message.tenure, message.is_spare()));
+}
+
 FlowRank rank_of(const FlowSpec& flow, Tenure tenure, bool spare) {
     return rank_of(flow.id, std::min(flow.priority, lowest_priority), flow.payload_bytes, tenure, spare);
 }

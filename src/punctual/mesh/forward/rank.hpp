@@ -24,6 +24,10 @@ constexpr TrafficClass class_of(FlowRank rank) { return static_cast<TrafficClass
 
 /// Of priority 0, of a control loop, or a proof of life.
 bool is_vital(FlowRank rank);
+/// Of priority 0 or of a control loop.
+inline bool is_vital(const FlowSpec& flow) { return flow.priority == 0 || flow.loop != 0; }
+/// Of such a flow. A proof says so by its priority.
+bool is_vital(const Message& message);
 
 FlowRank rank_of(const FlowSpec& flow, Tenure tenure, bool spare);
 /// A proof of life has the first rank, since a whole lease rests on it.

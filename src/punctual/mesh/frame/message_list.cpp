@@ -121,7 +121,7 @@ TimeCode time_code(const Message& message) {
     return {message.life == Life::to_128_ms ? 8U : 9U, brief_time_unit};
 }
 
-/// A gateway has no need of a message's rank and q, and a proof has neither.
+/// A gateway has no need of a message's rank and q, and a proof says only whether it is vital.
 bool is_ranked(Kind kind, const Layout& layout) { return !layout.last_hop && kind != Kind::proof; }
 
 template <class Out>
@@ -185,6 +185,7 @@ private:
         }
         put_terms(message);
         if (layout_.merges && message.may_merge()) out_.put_flag(message.merged);
+        if (form == Form::proof && !layout_.last_hop) out_.put_flag(message.priority > 0);
         if (form == Form::proof) out_.put_flag(is_bare_proof(message));
         if (!is_bare_proof(message)) put_exp_golomb(out_, message.payload.size() - 1, length_order);
     }
@@ -287,6 +288,7 @@ private:
         }
         set_terms(message, take_terms(message));
         message.merged = layout_.merges && message.may_merge() && in_.take_flag();
+        if (form == Form::proof && !layout_.last_hop && in_.take_flag()) message.priority = lowest_priority;
         return form == Form::proof && in_.take_flag() ? 0 : take_exp_golomb(in_, length_order) + 1;
     }
 
