@@ -12,6 +12,11 @@ constexpr Duration closed_way_gap = 1s;
 constexpr Duration other_way_gap = 2s;
 /// So many questions in windows go unanswered before one takes the appointment.
 constexpr int asks_in_windows = 2;
+/// A link that has appointments is probed in those, and in windows too after so many failures in a row. Windows fail
+/// more often, so probes there would keep a sound hop in doubt, and spoil others' frames meanwhile.
+constexpr int failures_to_probe_windows = 2;
+/// In cycles, for each try that a window is expected to need. A probe speaks for messages, which take good windows.
+constexpr double probe_try_cost = 3;
 /// Commands may take every clear window. A parcel that has waited so long goes before them, or preempts: it would
 /// otherwise be sent back to contend, which costs the appointments several times as much.
 constexpr int parcel_wait_cycles = 5;
@@ -126,8 +131,9 @@ void Errands::offer(Instant now, LinkState& link, const Load& load) {
         const bool is_hidden = bits == 0 && clocks_.would_hide_answer(own_windows_, link.plan.windows[index]);
         // The answerer may be taken in a slot for good, so questions vary theirs.
         double cost = to_ms(slot.first_bit - now - load.waited) / to_ms(cycle) + (slot.preempts ? 2 : 0);
-        // A probe is a sample, of which many are needed soon.
-        if (!probes(&link)) {
+        if (probes(&link)) {
+            cost += probe_try_cost / link.window_chance(now, index);
+        } else {
             cost += 1 / link.window_chance(now, index) + (is_hidden ? 4 : 0) +
                     (bits == 0 ? link.unanswered_asks + 0.5 : 0.1) * random_.uniform();
         }
@@ -147,7 +153,8 @@ void Errands::choose(Instant now, std::span<LinkState> links, const ParcelQueue&
     for (LinkState& link : links) {
         const Instant due =
             std::min(due_at(now, link), seems_to_lead_up(now, link) ? std::max(others_due, link.may_ask_at) : never);
-        if (due <= now || probes(&link)) offer(now, link, {});
+        const bool needs_windows = link.appointments.empty() || link.failures() >= failures_to_probe_windows;
+        if (due <= now || (probes(&link) && needs_windows)) offer(now, link, {});
         if (due > now) choose_at_ = std::min(choose_at_, due);
         if ((link.is_broken() && !link.goes_down()) || link.plan.use == Link::Use::rescue) continue;
         Load load;

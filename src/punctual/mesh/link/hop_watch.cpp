@@ -98,8 +98,7 @@ std::pair<Instant, HopWatch::Hop> HopWatch::next_probe(Instant now) const {
     if (busy_share_ > most_busy_share) return {never, std::nullopt};
     const Instant earliest = std::max({now, probed_at_ + probe_gap, paid_until_ - saved_probes * probe_cost});
     // Damage shows in the acknowledgements of any hop.
-    std::pair<Instant, Hop> next{std::min(appointed_ ? never : up_.open_from(earliest), damage_.open_from(earliest)),
-                                 std::nullopt};
+    std::pair<Instant, Hop> next{std::min(up_.open_from(earliest), damage_.open_from(earliest)), std::nullopt};
     for (const auto& [flow, down] : down_) {
         if (const Instant due = down.suspicion.open_from(earliest); due < down.until)
             next = std::min(next, {due, flow});

@@ -58,8 +58,6 @@ public:
     [[nodiscard]] Instant probe_due(Instant now) const { return next_probe(now).first; }
     /// The hop to try with an empty frame, when that is due.
     Hop take_probe(Instant now);
-    /// A failed appointment is tried again in the next cycle, and a probe would test another channel.
-    void set_appointed(bool appointed) { appointed_ = appointed; }
     [[nodiscard]] CleanRun clean_run() const { return clean_run_; }
 
 private:
@@ -80,8 +78,7 @@ private:
     Suspicion up_;
     std::map<FlowId, WayDown> down_;  ///< Only those that are not clear.
     std::map<FlowId, Echo> echoes_;   ///< One for each of this device's valves at most.
-    bool appointed_ = false;
-    double busy_share_ = 0;  ///< Of recent tries, those that found the channel busy.
+    double busy_share_ = 0;           ///< Of recent tries, those that found the channel busy.
     Instant probed_at_;
     Instant paid_until_;  ///< When the probes so far would have been sent, at the rate that is allowed for good.
 };
