@@ -88,8 +88,10 @@ void Reporter::on_verdict(Instant now, Verdict verdict) {
     if (verdict == Verdict::fits) {
         // That can wait for its next message, unless it has been resting.
         end_rest();
-    } else if (verdict == Verdict::over_rate ||
-               (verdict != Verdict::shed && now >= reported_at_ + verdict_report_gap)) {
+    } else if (verdict == Verdict::shed) {
+        // Each reading that is dropped before the controller knows is a promised miss.
+        silence_ = std::min(silence_, now - proved_at_);
+    } else if (verdict == Verdict::over_rate || now >= reported_at_ + verdict_report_gap) {
         hurry(now);
     } else {
         silence_ = std::min(silence_, std::max(now - proved_at_, shortest_report_gap));
@@ -122,7 +124,7 @@ bool Reporter::joins_roll(Instant now, Instant expected) const {
 }
 
 Haste Reporter::haste(Verdict verdict) const {
-    if (verdict != Verdict::fits) return {};
+    if (verdict != Verdict::fits) return {.urgent = verdict == Verdict::shed && silence_ != shed_silence};
     // A faster flow's own readings show each hop's lag in time.
     const bool is_slow_sensor = flow_.direction == Direction::up && flow_.period > timing::heartbeat_gap;
     return {

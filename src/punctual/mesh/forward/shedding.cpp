@@ -16,8 +16,10 @@ constexpr double crowded = 0.5;
 /// No queue can hold a burst of this much, so it is shed at once.
 constexpr double flooded = 1.4;
 
-/// Rates are averaged over about this time. A shorter one would find an alarm sooner, and take slow flows for bursts.
+/// Rates are averaged over about this time. A shorter one would take slow flows for bursts.
 constexpr Duration rate_memory = 400ms;
+/// The weight of a review in which a flood begins.
+constexpr double flood_gain = 0.8;
 /// An overload that is over sooner is a fade, or a burst that the queue can hold.
 constexpr Duration time_to_shed = 700ms;
 /// Ranks in excess are not shed while they lose less than this share of the capacity.
@@ -68,7 +70,13 @@ FlowRank Shedding::last_within(double room, float Demand::*demand) const {
 }
 
 void Shedding::update_demands(Duration elapsed, FlowRank obeyed) {
-    const double weight = gain(elapsed, rate_memory);
+    double offered = 0;
+    double known = 0;
+    for (const Demand& demand : demands_) {
+        offered += demand.offered / to_seconds(elapsed);
+        known += demand.rate;
+    }
+    const double weight = offered > flooded * std::max(capacity_, known) ? flood_gain : gain(elapsed, rate_memory);
     const double idle = std::max(0.0, 1 - load_ / (roomy * capacity_));
     const auto kept = static_cast<float>(1 - gain(scaled(elapsed, idle), shed_memory));
     load_ = 0;

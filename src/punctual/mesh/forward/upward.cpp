@@ -319,6 +319,12 @@ void Upward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& pa
         }
         order.emplace_back(precedence(now, here, item, backlog), &item);
     }
+    // Where more is in a hurry than a cycle carries, the last ranks lose all that is lost, from the first instant.
+    double hurried_bits = 0;
+    for (const auto& [precedence, item] : order) hurried_bits += precedence.first < Tier::fitting ? item->bits : 0;
+    for (auto& [precedence, item] : order) {
+        if (hurried_bits > bits_per_cycle() && precedence.first != Tier::fitting) precedence.second = item->rank;
+    }
     std::ranges::sort(order);
 
     bool has_parcels = false;
