@@ -7,7 +7,7 @@ namespace punctual::mesh {
 namespace {
 
 /// A smaller message may fit where a larger did not. Each try costs a count of the whole frame.
-constexpr int most_refusals = 3;
+constexpr int most_refusals = 8;
 
 }  // namespace
 

@@ -19,6 +19,7 @@ public:
 
     /// No more is worth trying.
     [[nodiscard]] bool is_full() const;
+    [[nodiscard]] bool has_lacked_room() const { return refusals_ > 0 || is_full(); }
     [[nodiscard]] const DataFrame& data() const { return data_; }
 
 private:

@@ -17,6 +17,8 @@ constexpr int swamping_cycles = 3;
 constexpr int spare_cycles = 3;
 /// A receipt or proof that is so many cycles behind its turn can wait no longer.
 constexpr int overdue_cycles = 6;
+/// A frame with so many messages shows how well they share their headers and tags.
+constexpr std::size_t telling_messages = 4;
 
 constexpr double cost_of_no_bound = 100;  ///< Beyond all the others together.
 
@@ -344,11 +346,20 @@ void Upward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& pa
     }
     if (!has_parcels) parcels.pack(slot, packer);
     if (is_turn_of_all(slot)) note_left_behind(now, here);
-    if (slot.appointed && packer.is_full() && packed_bits > 0 && packer.data().parcels.empty()) {
-        const auto room = static_cast<double>(byte_bits * slot.body_bytes - data_overhead_bits);
-        density_ += fitted_.learning_rate * (packed_bits / room - density_);
-    }
+    if (slot.appointed && packed_bits > 0) learn_density(slot, packer, packed_bits);
     packer.part_tags_if_room();
+}
+
+void Upward::learn_density(const Slot& slot, const Packer& packer, double packed_bits) {
+    const DataFrame& data = packer.data();
+    const std::size_t messages = data.list.messages.size();
+    // A hop that sheds too much has no full frames, so it must learn from others too.
+    if (!data.parcels.empty() || (!packer.has_lacked_room() && messages < telling_messages)) return;
+    const auto room = static_cast<double>(byte_bits * slot.body_bytes - data_overhead_bits);
+    const auto used = static_cast<double>(encoded_bits(data) - data_overhead_bits);
+    // A full frame leaves half a message's room unused.
+    const double growth = packer.has_lacked_room() ? 1 : room / used - 0.5 / static_cast<double>(messages);
+    density_ += fitted_.learning_rate * (growth * packed_bits / room - density_);
 }
 
 void Upward::note_left_behind(Instant now, const Option& here) {

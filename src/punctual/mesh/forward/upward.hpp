@@ -96,6 +96,7 @@ private:
     [[nodiscard]] Backlog own_queue(Instant now) const { return left_over_.after(now - left_over_at_); }
     void note_left_behind(Instant now, const Option& here);
     [[nodiscard]] double bits_per_cycle() const { return ways_.capacity() * density_; }
+    void learn_density(const Slot& slot, const Packer& packer, double packed_bits);
     void review_load(Instant now);
     /// A window that is taken for one message is no turn of those that are waiting for the appointment.
     [[nodiscard]] bool is_turn_of_all(const Slot& slot) const;
