@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "punctual/mesh/frame/proof_body.hpp"
+
 namespace punctual::mesh {
 namespace {
 
@@ -21,6 +23,9 @@ constexpr int saved_states = 50;
 constexpr Duration busy_spare_cost = 1s;
 constexpr int saved_spares = 5;
 constexpr Duration busy_state_cost = 2 * busy_spare_cost;
+/// States are as scarce where a relay sheds, however idle its gateway is. A flow that is shed says so twice in this
+/// time.
+constexpr Duration shedding_memory = 10s;
 /// A command mostly has a frame of its own.
 constexpr int messages_per_command = 4;
 constexpr Duration stray_gap = 500ms;
@@ -75,6 +80,8 @@ void GrantIssuer::on_held(Instant now, const Grant& held) {
 std::optional<Grant> GrantIssuer::on_message(Instant now, const Message& message) {
     if (number(message.flow) >= entries_.size()) return std::nullopt;
     Entry& flow = entries_[number(message.flow)];
+    if (message.kind == Kind::proof && has_verdict_of(message.payload, Verdict::shed))
+        sheds_until_ = now + shedding_memory;
     const bool in_earnest = message.has_deadline();
     if (in_earnest && flow.readings_to_spare > 0 && --flow.readings_to_spare == 0) stop_tolerating(flow);
     if (in_earnest && !flow.grant.spare) flow.may_be_spare = flow.held.spare = false;
@@ -127,7 +134,7 @@ bool GrantIssuer::take_turn_to_spare(Instant now) {
 }
 
 bool GrantIssuer::take_turn_for_state(Instant now) {
-    if (!is_busy(now)) return take_turn(now);
+    if (!is_busy(now) && now >= sheds_until_) return take_turn(now);
     if (busy_paid_until_ > now) return false;
     busy_paid_until_ = now + busy_state_cost;
     return true;

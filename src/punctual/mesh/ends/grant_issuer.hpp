@@ -71,6 +71,7 @@ private:
     int tolerated_readings_;
     double busy_rate_;
     FadingRate traffic_{1s};
+    Instant sheds_until_ = Instant::min();  ///< Some way to this gateway has no room.
     Instant busy_paid_until_ = Instant::min();
     std::vector<Entry> entries_;  ///< By flow number.
     Instant paid_until_ = Instant::min();

@@ -56,5 +56,9 @@ struct ProofBody {
 /// Siblings are shorter in the block of the message's own `serial`, near its `flow`, and with its verdict.
 Payload encode(const ProofBody& proof, Serial serial = 0, FlowId flow = {});
 std::optional<ProofBody> decode_proof(const Payload& payload, Serial serial = 0, FlowId flow = {});
+/// Whether a proof is a heartbeat with this verdict. That needs no key.
+inline bool has_verdict_of(const PayloadBytes& proof, Verdict verdict) {
+    return !proof.empty() && proof[0] / ProofBody::beats == number(verdict);
+}
 
 }  // namespace punctual::mesh
