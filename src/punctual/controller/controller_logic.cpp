@@ -461,15 +461,20 @@ void Controller::Logic::beat() {
     const bool has_come = answering > std::exchange(answering_, answering);
     if (is_new_to_a_running_mesh) {
         pardon_by_ = around.now + time_to_take_a_cell;
+        awaits_new_plan_ = true;
         pardon(Direction::up);
     } else if (has_come || (new_paths && around.now > around.started + control::notice)) {
         flows.pardon_all(new_paths);
     }
-    if (pardon_by_ != never &&
-        (around.now >= pardon_by_ || std::ranges::all_of(around.gateways.all(), &GatewayLink::has_heard_devices))) {
+    const bool all_carry =
+        awaits_new_plan_ && std::ranges::all_of(around.gateways.all(), &GatewayLink::has_heard_devices);
+    if (around.now >= pardon_by_ || (all_carry && pardon_by_ != never)) {
         pardon_by_ = never;
         pardon(Direction::down);
+    } else if (all_carry) {
+        flows.on_new_plan();
     }
+    awaits_new_plan_ &= !all_carry;
     // It may have missed checkpoints, or bring another controller.
     if (has_come) flows.save_all();
     history.poll(around.now);

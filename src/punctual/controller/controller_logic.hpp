@@ -123,6 +123,7 @@ private:
     std::ptrdiff_t answering_while_listening_ = 0;
     Instant fewer_since_ = Instant::min();  ///< When a gateway last stopped answering.
     Instant pardon_by_ = never;
+    bool awaits_new_plan_ = false;    ///< A gateway has come after a long absence, and carries nothing yet.
     Instant majority_since_ = never;  ///< Since when one has answered at every beat.
     bool has_been_away_ = false;
     bool knew_all_others_ = false;    ///< At the last `take_over_notes`.

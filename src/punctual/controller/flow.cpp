@@ -70,6 +70,13 @@ void Flow::pardon() {
     if (admission_.admitted()) pardoned_at_ = around_.now;
 }
 
+void Flow::on_new_plan() {
+    if (admission_.admitted() || risk() == Trial::Risk::breaks_promise) return;
+    ledger_.shorten_trial();
+    trial_.forget();
+    trial_.clear();
+}
+
 void Flow::forget_relapses() {
     ledger_.pardon();
     // To a controller that has just started, the gateways and the pace are new, though nothing has changed.

@@ -40,6 +40,9 @@ public:
     void set_change_refused(std::string why) { change_refused_ = std::move(why); }
     /// Call this when a change of the plant may have mended the path. Earlier relapses no longer delay readmission.
     void pardon();
+    /// The plan for a change has started, too long after it for `relapsing` to allow a `pardon`. The flow is tried
+    /// anew, unless it can't afford to fail.
+    void on_new_plan();
     /// As `pardon`, for a change that mends no path. It does not lower the budget that readmission needs.
     void forget_relapses();
 

@@ -153,6 +153,13 @@ void FlowTable::on_exit_dated(std::uint64_t controller, UtcTime latest) {
     }
 }
 
+void FlowTable::on_new_plan() {
+    for (Slot& slot : slots_) {
+        if (slot.flow) slot.flow->on_new_plan();
+    }
+    review_all();
+}
+
 void FlowTable::pardon_all(bool new_paths) {
     for (Slot& slot : slots_) {
         if (slot.flow) new_paths ? slot.flow->pardon() : slot.flow->forget_relapses();

@@ -34,6 +34,7 @@ public:
     void review_culprits();
     void save_all();
     void pardon_all(bool new_paths);
+    void on_new_plan();
     /// One of a flow that is not listed is kept until it is, since gateways give them only once.
     void on_checkpoint(const wire::Checkpoint& checkpoint);
     /// The gateways may have lost these flows' checkpoints.

@@ -182,8 +182,12 @@ void Ledger::admitted(Instant now, double earned) {
 }
 
 void Ledger::pardon() {
-    trial_ = std::min(trial_, full_trial);
+    shorten_trial();
     marks_ = 0;
+}
+
+void Ledger::shorten_trial() {
+    trial_ = std::min(trial_, full_trial);
     wary_until_ = long_ago;
 }
 

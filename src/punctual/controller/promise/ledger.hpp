@@ -58,6 +58,8 @@ public:
     void admitted(Instant now, double earned);
     /// The plant has changed, so earlier marks say little of the flow's path as it is now.
     void pardon();
+    /// As `pardon`, but the next mark is still a relapse.
+    void shorten_trial();
     /// The last mark was for a freeze or restart of the device, which is no sign of a path that fails at intervals.
     void on_device_stopped() { wary_until_ = long_ago; }
 
