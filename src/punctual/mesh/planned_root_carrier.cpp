@@ -65,6 +65,10 @@ public:
         disown_ways_down(now);
     }
 
+    void submit(Instant now, const Message& message) override {
+        coordinator_.on_command(now, message.payload.size());
+        PlannedNode::submit(now, message);
+    }
     void hand_over(Instant now) override { coordinator_.hand_over(now); }
     [[nodiscard]] bool has_handed_over(Instant now) const override { return coordinator_.has_handed_over(now); }
     void begin_parting(Instant now) override { coordinator_.begin_parting(now); }

@@ -34,6 +34,12 @@ constexpr Duration comeback_wait = 1s;
 /// A gateway that is merely cut off mostly returns within this time.
 constexpr Duration short_outage = 10s;
 
+/// Of the surviving gateways' radios. A standby plan that would need more costs the survivors' flows a third of their
+/// share, and gains the others little (journal/mesh-standby-plans.md).
+constexpr std::size_t most_heirs_load_percent = 80;
+/// A gateway that is away for longer is not just restarting, and its cell's priorities must then have their turn.
+constexpr Duration longest_hold = 1min;
+
 double devices_for_a_gateway(const Change& change, std::size_t devices) {
     std::size_t gateways = 0;
     for (const Region& region : change.regions) gateways += region.members.gateways.size();
@@ -145,7 +151,25 @@ Changeover::Progress Changeover::progress_of(Instant now, const Change& change) 
     return progress;
 }
 
+bool Changeover::would_overload(const Change& standby) const {
+    const auto load_of = [&](Address gateway) {
+        return view_.load_percent.contains(gateway) ? view_.load_percent.at(gateway) : 0;
+    };
+    std::size_t load = load_of(standby.absent.value());
+    std::size_t radios = 0;
+    for (const Region& region : standby.regions) {
+        for (const PlannedGateway& gateway : region.members.gateways) {
+            load += load_of(gateway.address);
+            radios += gateway.radios;
+        }
+    }
+    return load > most_heirs_load_percent * radios;
+}
+
 bool Changeover::is_due(Instant now, const Change& change, const Progress& progress, const Watch& watch) const {
+    if (change.kind == Change::Kind::standby && progress.devices > small_plant && now < watch.since + longest_hold &&
+        would_overload(change))
+        return false;
     const Timing timing(view_.hardware);
     const auto has_stalled = [&](int cycles) { return now >= watch.rose_at + cycles * timing.cycle(); };
     if (watch.nearly_all_at == never) {
@@ -192,10 +216,9 @@ bool Changeover::is_overtaken(Instant now, const Change& change) const {
            std::ranges::all_of(layout.regions, can_run) && std::ranges::any_of(change.regions, is_outdated);
 }
 
-void Changeover::on_patch(Instant now, Edition edition) {
+void Changeover::on_patch(Edition edition) {
     const auto watch = watches_.find(edition);
-    if (watch != watches_.end() && watch->second.nearly_all_at != never)
-        watch->second = {0, now, watch->second.nearly_all_at};
+    if (watch != watches_.end() && watch->second.nearly_all_at != never) watch->second.holders = 0;
 }
 
 bool Changeover::awaits_standbys(Instant now, bool is_planning) {
@@ -257,8 +280,9 @@ std::optional<Layout> Changeover::review(Instant now, bool is_planning) {
         const Change& change = layout.changes[place];
         if (!view_.wants(change)) continue;
         const Progress progress = progress_of(now, change);
-        Watch& watch = watches_[change.edition] = before.try_emplace(change.edition, Watch{0, now}).first->second;
-        if (progress.holders > watch.holders) watch = {progress.holders, now, watch.nearly_all_at};
+        Watch& watch = watches_[change.edition] =
+            before.try_emplace(change.edition, Watch{.rose_at = now, .since = now}).first->second;
+        if (progress.holders > watch.holders) std::tie(watch.holders, watch.rose_at) = std::pair(progress.holders, now);
         const double enough = change.absent ? enough_for_a_standby : nearly_all;
         if (static_cast<double>(progress.carried) >= enough * static_cast<double>(progress.devices))
             watch.nearly_all_at = std::min(watch.nearly_all_at, now);

@@ -19,7 +19,7 @@ public:
     /// The next layout, if a change is due. `is_planning` if more plans are being made.
     std::optional<Layout> review(Instant now, bool is_planning);
     /// The change is to wait for the new parts too.
-    void on_patch(Instant now, Edition edition);
+    void on_patch(Edition edition);
 
 private:
     struct Progress {
@@ -32,9 +32,12 @@ private:
         std::size_t holders = 0;
         Instant rose_at;
         Instant nearly_all_at = never;
+        Instant since;  ///< The change has been wanted.
     };
 
     [[nodiscard]] Progress progress_of(Instant now, const Change& change) const;
+    /// By the load that its gateways and the absent one last had.
+    [[nodiscard]] bool would_overload(const Change& standby) const;
     [[nodiscard]] bool is_due(Instant now, const Change& change, const Progress& progress, const Watch& watch) const;
     [[nodiscard]] bool is_overtaken(Instant now, const Change& change) const;
     [[nodiscard]] Duration settling_time(const Change& change, const Progress& progress) const;

@@ -31,6 +31,9 @@ constexpr int most_false_starts = 2;
 /// Nodes measure and report the noise on new channels in this time, before a plan uses them.
 constexpr Duration time_to_scan = 3s;
 
+/// In a frame of its own.
+constexpr std::size_t command_overhead_bytes = 14;
+
 struct Saved {
     Epoch epoch{};
     std::vector<Knowledge> knowledge;
@@ -351,7 +354,14 @@ void Coordinator::on_parcel(Instant now, const Parcel& parcel) {
 }
 
 void Coordinator::on_traffic(Instant now, std::size_t body_bytes) {
+    const Timing timing(view_.hardware);
+    load_.add(now, to_ms(timing.slot_ticks(body_bytes) * timing.tick));
     if (acting_) acting_->courier.on_traffic(now, body_bytes);
+}
+
+void Coordinator::on_command(Instant now, std::size_t payload_bytes) {
+    const Timing timing(view_.hardware);
+    load_.add(now, to_ms(timing.slot_ticks(command_overhead_bytes + payload_bytes) * timing.tick));
 }
 
 void Coordinator::send_grant(Instant now, const Grant& grant) {
@@ -402,6 +412,7 @@ void Coordinator::on_message(Instant now, Address gateway, between_gateways::Mes
         if (status->epoch != peer->second.status.epoch) peer->second.has_our_knowledge = false;
         if (std::exchange(peer->second.status, *status) != *status) review_at_ = now;
         peer->second.heard_at = now;
+        view_.load_percent[gateway] = status->load_percent;
         if (is_with_us(now, peer->second)) acting_->flaps.merge(status->flaps);
         const std::optional<PlannedGateway>& ready = status->ready;
         if (is_with_us(now, peer->second) && ready && ready->address == gateway && ready->radios > 0)
@@ -503,6 +514,7 @@ void Coordinator::tell_status(Instant now) {
     if (acting_ && group_ && serving_ && !handing_over_ && !deafness_.is_deaf(now) &&
         (acting_->surveyed || is_planned_for()))
         own.ready = {view_.self, *group_, static_cast<std::uint8_t>(radios_)};
+    own.load_percent = view_.load_percent[view_.self] = static_cast<std::uint16_t>(std::min(100 * load_.at(now), 1e4));
     if (own.ready) ready_at_[view_.self] = {*own.ready, now};
     for (auto& [address, peer] : peers_) {
         if (std::exchange(peer.told, own) != own || now >= peer.told_at + status_gap) {

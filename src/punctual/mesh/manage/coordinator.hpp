@@ -29,9 +29,11 @@ struct Status {
     bool hears_devices = false;              ///< Likewise.
     bool parting = false;                    ///< It is about to stop in order.
     std::vector<FlapDamping::Record> flaps;
+    std::uint16_t load_percent = 0;  ///< As in `PlantView`.
 
     static auto fields(auto& self) {
-        return std::tie(self.epoch, self.ready, self.unheard, self.hears_devices, self.parting, self.flaps);
+        return std::tie(self.epoch, self.ready, self.unheard, self.hears_devices, self.parting, self.flaps,
+                        self.load_percent);
     }
     bool operator==(const Status& other) const {
         return epoch == other.epoch && ready == other.ready && parting == other.parting;
@@ -135,6 +137,8 @@ public:
     [[nodiscard]] bool may_be_deaf(Instant now) const { return deafness_.is_suspected(now); }
     /// As in `Courier`.
     void on_traffic(Instant now, std::size_t body_bytes);
+    /// The gateway is about to send a command with so many bytes.
+    void on_command(Instant now, std::size_t payload_bytes);
     void send_grant(Instant now, const Grant& grant);
     void on_peer_link(Instant now, Address gateway, bool up);
     void on_peer(Instant now, Address gateway, ByteView bytes);
@@ -216,6 +220,7 @@ private:
     bool serving_ = false;
     bool parting_ = false;
     bool handing_over_ = false;
+    FadingRate load_{1s};  ///< In radios.
     Deafness deafness_;
     std::map<Address, Peer> peers_;  ///< Those with a link, or a way round.
     PeerWays ways_{view_.self};

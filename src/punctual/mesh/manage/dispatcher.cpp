@@ -143,7 +143,7 @@ bool Dispatcher::mend_next_plan(Instant now) {
         for (const Address newcomer : need.newcomers) job.region.members.add(newcomer);
     }
     if (std::ranges::count(jobs, Work::extend, &Job::work) == 0) return false;
-    changeover_.on_patch(now, next->edition);
+    changeover_.on_patch(next->edition);
     send_orders(now, begin_round(now), std::move(jobs));
     return true;
 }

@@ -62,6 +62,8 @@ struct PlantView {
     RootCarrierHost& host;
     Lists lists;
     SurveyPool survey;
+    /// What each gateway's messages took of one radio's time, when it last told that.
+    std::map<Address, std::uint16_t> load_percent;
 
     // These hold for one epoch.
 
