@@ -25,6 +25,9 @@ constexpr Duration old_key_life = 2s;
 constexpr Duration expected_clock_doubt = 4ms;
 /// Without a way up for this long, parcels contend. Sooner, they would add to the crowd that may be the cause.
 constexpr Duration dead_end_patience = 2s;
+/// After so long without a way up, a relay says in every acknowledgement, for as long, that it has one again. Its
+/// children ask once a second, and commands would else take all of its news.
+constexpr Duration reopening_news = 1500ms;
 /// A sender that contends tries again within this time.
 constexpr int loud_cycles = 10;
 constexpr int checks_per_report = 4;
@@ -220,6 +223,10 @@ public:
         const auto works = [&](const WaysUp::Way& way) { return ways.works(now, *way.link); };
         is_dead_end = is_dead_end && parentless_since() != never;
         const bool is_wayless = is_dead_end || (!ways.all().empty() && std::ranges::none_of(ways.all(), works));
+        if (!is_wayless && wayless_since <= now - reopening_news) {
+            tells_of_reopening_until_ = now + reopening_news;
+            acknowledger.refresh();
+        }
         wayless_since = is_wayless ? std::min(wayless_since, now) : never;
         ran_at_ = now;
         wakeup_ = next_wakeup();
@@ -366,11 +373,13 @@ private:
             if (const auto objection = gateway->objections.load(now, radio, std::nullopt)) return {*objection, true};
             return {WayUpNews{.excess = gateway->wired}};
         }
+        const bool has_reopened = now < tells_of_reopening_until_;
         // The next frame is likely to go the way of the last.
-        if (const auto down = last_went_down_ ? sender.downward().next_news(now) : std::nullopt) return {*down};
+        if (const auto down = last_went_down_ && !has_reopened ? sender.downward().next_news(now) : std::nullopt)
+            return {*down};
         WayUpNews up = sender.upward().news(now);
         up.closed |= is_dead_end;
-        return {up};
+        return {up, has_reopened};
     }
 
     double full_power_dbm_;
@@ -386,6 +395,7 @@ private:
     bool has_time_ = false;
     bool windows_are_closed_ = false;
     bool last_went_down_ = false;
+    Instant tells_of_reopening_until_ = Instant::min();
     Instant old_key_until_ = never;
     Instant ran_at_ = Instant::min();
     Instant wakeup_ = never;
