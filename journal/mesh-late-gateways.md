@@ -31,6 +31,24 @@ Delivery was and is the longest stretch. Smaller parts, a limit on the pieces in
 
 Pardons end 9 s after the gateway answers, because `relapsing` counts marks from 10 s after a change. So the new trial clears no mark, and leaves out flows that can't afford another failure.
 
+## With one radio, and with loss
+
+Layout 1, one run each. The columns are the promised share of the late gateway's run and of [the power dip's](mesh-power-dips.md).
+
+| | late gateway | its plan starts after | power dip |
+|---|---|---|---|
+| `hall`, one radio | 0.586 | 24 s | 0.858 |
+| `skid`, one radio | 0.359 | 47 s | 0.765 |
+| `yard`, one radio | 0.677 | 25 s | 0.871 |
+| `hall`, a tenth of frames lost | 0.614 | 25 s | 0.827 |
+| `skid`, a tenth lost | 0.185 | 38 s | 0.650 |
+
+On one radio, delivery halves what the two gateways carry while it lasts.
+
+## Marrowind's `herd` is no problem of return
+
+It still has 0.735 and 0.911. The gateway's cell is back 6 s after its power, and whole 6 s later. All the rest goes while it is dead: the share stays at 0.52 for that minute, and 0.40 is on standby paths that are too slow for their deadlines.
+
 ## What stands in the way
 
 **Delivery itself costs the flows.** On `skid`, messages on time fall from 0.87 to 0.65 for the 15 s that it takes, and the promised share from 0.7 to 0.3. Valves spend their budgets then, so a tenth of the share is still out a minute later.

@@ -37,7 +37,12 @@ A story's valve failed safe a second time on 4 seeds of 30, just after its comma
 
 - **The first guess** was that pleas from the outage were answered, and cost the valve its plan. They are now ignored for 4 s, but the rate did not move.
 - **The cause:** a relay that has just taken a command acknowledges with news of the way *down*. So its valve never heard that the way up was open again, believed the old news for 4 s, and closed its windows as a stranded device.
-  News of the way down now counts as such word. 2 seeds of 60 still show it, probably since an acknowledgement without a body says nothing either.
+  Counting news of the way down as such word left 2 seeds of 60, since most acknowledgements have no body at all. A relay whose way has reopened now says so in each of them for 1.5 s, which left none of 80.
+
+## The trial
+
+A second model tried nine cases on the pilot, after the change had landed: cuts of 0.3 to 30 s, staggered returns, an empty disk, a cut just after a standby plan or a patch, a third of the devices off too, and two cuts running.
+No promise broke. From 66 to 87% were on time in the first 2 s, and all flows were back by 8 s. With one gateway away for good, nothing flowed for 2 s, of which the wait for that peer is one.
 
 ## Limits
 

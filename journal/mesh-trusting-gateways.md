@@ -41,4 +41,6 @@ A valve's budget bears two outages that take 2 s to find, so the third must neve
 | A hold of 1.5 gaps | One overlooked outage ended it: 0.72 on two seeds of six |
 | Every such silence is a departure | The quiet after a survey counted, and a single blink then cost 15 s. A first departure now needs a lost link |
 | A gateway that stops serving has departed | It does that for its devices' good when a controller moves. Held off, it left two gateways with no standby plan |
+| Any departure within 2 minutes of the last counts | Three gateways that blinked in turn, each once a minute, were held off, and the next blink found no standby plan: valves fell from 0.993 to 0.983. It is 30 s now, unless the gateway was deaf |
+| A planned stop is a departure | One swarm seed lost a gateway that it needed for 15 s |
 | The hold applies whatever it costs | A cell with no other way was cut off for 30 s. There is no hold while a device has no place in the plan |

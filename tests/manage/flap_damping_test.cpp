@@ -19,7 +19,8 @@ TEST(FlapDamping, OneOutageCostsNoWaitHoweverManyNoticeIt) {
 TEST(FlapDamping, AGatewayMustOutlastItsOwnPattern) {
     for (const Duration period : {4s, 10s, 45s, 100s}) {
         FlapDamping flaps;
-        for (int flap = 1; flap <= 6; ++flap) flaps.on_departure(at(flap * period), gateway);
+        for (int flap = 1; flap <= 6; ++flap)
+            flaps.on_departure(at(flap * period), gateway, FlapDamping::Cause::deafness);
         EXPECT_TRUE(flaps.holds_off(at(7 * period), gateway));
         EXPECT_FALSE(flaps.holds_off(at(9 * period), gateway));
         EXPECT_FALSE(flaps.holds_off(at(7 * period), Address{2}));
@@ -30,6 +31,12 @@ TEST(FlapDamping, ALongStayClearsTheRecord) {
     FlapDamping flaps;
     for (const Duration time : {10s, 20s, 30s, 300s}) flaps.on_departure(at(time), gateway);
     EXPECT_FALSE(flaps.holds_off(at(301s), gateway));
+}
+
+TEST(FlapDamping, ABlinkAMinuteIsNoFlapping) {
+    FlapDamping flaps;
+    for (const Duration time : {60s, 120s, 180s}) flaps.on_departure(at(time), gateway);
+    EXPECT_FALSE(flaps.holds_off(at(181s), gateway));
 }
 
 TEST(FlapDamping, APeerThatHasMissedEarlierDeparturesLearnsThemAndClearsNothing) {

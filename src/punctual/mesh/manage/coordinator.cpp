@@ -374,6 +374,7 @@ void Coordinator::send_grant(Instant now, const Grant& grant) {
 
 void Coordinator::on_peer_link(Instant now, Address gateway, bool up) {
     const bool has_parted = !up && peers_.contains(gateway) && peers_.at(gateway).status.parting;
+    has_parted ? void(parted_.insert(gateway)) : void(parted_.erase(gateway));
     if (has_parted && ready_at_.contains(gateway)) ready_at_.at(gateway).second = now + time_to_link;
     if (ways_.via(gateway)) return void(peers_[gateway].is_linked = up);
     up ? void(peers_[gateway] = {.is_linked = true}) : void(peers_.erase(gateway));
@@ -475,7 +476,7 @@ void Coordinator::forget_silent_gateways(Instant now) {
     for (const auto& entry : ready_at_) {
         // One that still talks has chosen not to serve, or keeps the record of its own deafness.
         const bool talks = peers_.contains(entry.first) && is_with_us(now, peers_.at(entry.first));
-        if (is_witness && is_lost(entry) && !talks && entry.first != view_.self)
+        if (is_witness && is_lost(entry) && !talks && entry.first != view_.self && !parted_.contains(entry.first))
             acting_->flaps.on_departure(view_.time.mapping.to_network(now), entry.first);
     }
     std::erase_if(ready_at_, is_lost);
@@ -504,7 +505,8 @@ void Coordinator::tell_status(Instant now) {
     };
     const NetworkTime time = view_.time.mapping.to_network(now);
     const auto flaps = [&] { return acting_ && acting_->flaps.holds_off(time, view_.self); };
-    if (acting_ && deafness_.take_dropout(now, flaps())) acting_->flaps.on_departure(time, view_.self);
+    if (acting_ && deafness_.take_dropout(now, flaps()))
+        acting_->flaps.on_departure(time, view_.self, FlapDamping::Cause::deafness);
     deafness_.review(now, {.has_heirs = std::ssize(ready_at_) - ready_at_.contains(view_.self) >= least_to_plan,
                            .a_peer_hears_devices = std::ranges::any_of(peers_, hears_devices),
                            .flaps = flaps()});

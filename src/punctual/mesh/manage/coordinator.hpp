@@ -226,6 +226,7 @@ private:
     PeerWays ways_{view_.self};
     /// When each gateway last said that it is ready. That outlasts a link, so a quick restart changes no plan.
     std::map<Address, std::pair<PlannedGateway, Instant>> ready_at_;
+    std::set<Address> parted_;  ///< Those that have stopped in order, which is no flap.
     std::optional<Acting> acting_;
     int false_starts_ = 0;
     Instant review_at_;

@@ -12,15 +12,16 @@ constexpr Duration first_longest_hold = 15s;
 constexpr int most_hold_doublings = 4;
 /// In its longest gap between departures. One without a cell may overlook an outage of its own.
 constexpr double gaps_to_outlast = 2.5;
-/// A gateway that has been trusted for this long without leaving has a clean record.
-constexpr Duration long_stay = 2min;
+/// A gateway that has been trusted for this long without leaving has a clean record. While one is held off, the others
+/// may have no standby plans, and that risk is not worth the cost of an occasional blink.
+Duration long_stay(FlapDamping::Cause cause) { return cause == FlapDamping::Cause::deafness ? 120s : 30s; }
 
 }  // namespace
 
-void FlapDamping::on_departure(NetworkTime now, Address gateway) {
+void FlapDamping::on_departure(NetworkTime now, Address gateway, Cause cause) {
     Record& record = records_[gateway];
     const Duration gap = now - record.left_at;
-    if (record.departures == 0 || gap > record.hold + long_stay) return void(record = {gateway, now, 0s, 1});
+    if (record.departures == 0 || gap > record.hold + long_stay(cause)) return void(record = {gateway, now, 0s, 1});
     if (gap < same_departure) return;
     const int doublings = std::min(record.departures - 1, most_hold_doublings);
     record = {gateway, now,

@@ -25,8 +25,11 @@ public:
         static auto fields(auto& self) { return std::tie(self.gateway, self.left_at, self.hold, self.departures); }
     };
 
-    /// A gateway has stopped being ready, or hearing its devices.
-    void on_departure(NetworkTime now, Address gateway);
+    enum class Cause : std::uint8_t {
+        silence,   ///< On the wire. Its peers find that in 0.2 s, so it costs a valve a command or two.
+        deafness,  ///< That takes 2 s to find, and costs a valve up to half of its budget.
+    };
+    void on_departure(NetworkTime now, Address gateway, Cause cause = Cause::silence);
     /// Takes a peer's records.
     void merge(const std::vector<Record>& records);
 
