@@ -8,8 +8,10 @@ namespace punctual::mesh {
 namespace {
 
 TEST(AckNews, SurvivesItsCoding) {
-    const WayUpNews up{
-        .excess = {12ms, {0, 0.02F, 0.5F, 0.05F, 0, 0.001F}}, .queues = {40ms, 2}, .level = 1300, .repeats = 0.108F};
+    const WayUpNews up{.excess = {12ms, {0, 0.02F, 0.5F, 0.05F, 0, 0.001F}, true},
+                       .queues = {40ms, 2},
+                       .level = 1300,
+                       .repeats = 0.108F};
     const AckNews bytes = encode(News{up, true});
     EXPECT_LE(bytes.size(), ack_news_bytes);
     const News news = decode_news(bytes).value();
@@ -18,6 +20,7 @@ TEST(AckNews, SurvivesItsCoding) {
     EXPECT_NEAR(to_ms(got.excess.base), 12, 0.5);
     for (std::size_t index = 0; index < up.excess.rates.size(); ++index)
         EXPECT_NEAR(got.excess.rates.at(index), up.excess.rates.at(index), 0.13 * up.excess.rates.at(index)) << index;
+    EXPECT_TRUE(got.excess.has_drops);
     EXPECT_FLOAT_EQ(got.repeats, 0.1F);
     EXPECT_NEAR(to_ms(got.queues.for_rank(2 * ranks_per_class)), 40, 1.5);
     EXPECT_EQ(got.queues.for_rank(2 * ranks_per_class - 1), 0us);

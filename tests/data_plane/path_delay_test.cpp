@@ -32,7 +32,7 @@ TEST(PathDelay, OneKindOfSetbackIsPoisson) {
 }
 
 TEST(PathDelay, DropsComeOffWhatMayBeLate) {
-    const LateChances late = chances({5ms, {0, 0, 0.03F, 0, 0, 0.03F}});
+    const LateChances late = chances({5ms, {0, 0, 0.03F, 0, 0, 0.03F}, true});
     EXPECT_EQ(late.bound(0.9), 5ms);
     EXPECT_EQ(late.bound(0.95), 5ms + cycle);
     EXPECT_FALSE(late.bound(0.99));
@@ -92,6 +92,15 @@ TEST(DelayMeter, FollowsAHopThatGetsMuchWorseWithinASecond) {
     feed(meter, start, 60s, 100);
     feed(meter, start + 60s, 1s, 1);
     EXPECT_GT(chances(meter.chances(start + 61s).as_setbacks()).over(0us), 0.15);
+}
+
+TEST(DelayMeter, AMessageThatIsHeldUpForLongIsNoDropToAFlowThatCanWait) {
+    DelayMeter meter = meter_of(1);
+    meter.add(start, 300ms);
+    EXPECT_THAT(chances(meter.chances(start).as_setbacks()).bound(0.999).value(),
+                testing::AllOf(testing::Ge(300ms), testing::Le(1s)));
+    meter.add_drop(start);
+    EXPECT_FALSE(chances(meter.chances(start).as_setbacks()).bound(0.999));
 }
 
 TEST(DelayMeter, ForgetsAnOutageAltogether) {

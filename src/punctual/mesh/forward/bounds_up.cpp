@@ -133,7 +133,8 @@ ClassBounds BoundsUp::class_bounds(Instant now, const LinkState& link) const {
     if (!ways_.works(now, link)) return {};
     const Hop& hop = hops_.at(place_of(link.plan.neighbour));
     const PathDelay path = excess(now, link);
-    if (std::exchange(hop.rates, path.rates) != path.rates) hop.bounds = ClassBounds(chances_of({.rates = path.rates}));
+    const PathDelay setbacks{.rates = path.rates, .has_drops = path.has_drops};
+    if (std::exchange(hop.setbacks, setbacks) != setbacks) hop.bounds = ClassBounds(chances_of(setbacks));
     return hop.bounds.plus(path.base);
 }
 

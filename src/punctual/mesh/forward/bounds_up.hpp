@@ -55,7 +55,7 @@ private:
         /// Slots are chosen far more often than these change: the meter's word, and the path's setbacks and bounds.
         mutable Instant read_at = Instant::min();
         mutable PathDelay delay;
-        mutable std::optional<PathDelay::Rates> rates;
+        mutable std::optional<PathDelay> setbacks;
         mutable ClassBounds bounds;
     };
 

@@ -60,6 +60,7 @@ void DelayMeter::age(Instant now) {
     const float lately_left = std::pow(lately_kept, static_cast<float>(ticks));
     for (float& count : long_run_) count = fade(count, long_left);
     for (float& count : lately_) count = fade(count, lately_left);
+    outliers_ = fade(outliers_, lately_left, least_drops);
     drops_ = fade(drops_, lately_left, least_drops);
 }
 
@@ -73,7 +74,8 @@ void DelayMeter::add(Instant now, Duration delay, float weight) {
         long_run_[bin] += weight;
         return;
     }
-    drops_ += weight;
+    outliers_ += weight;
+    drops_ += delay > stall_steps * step_ ? weight : 0;
 }
 
 HopChances DelayMeter::chances(Instant now) const {
@@ -81,10 +83,10 @@ HopChances DelayMeter::chances(Instant now) const {
     aged.age(now);
     const float all_long = std::reduce(aged.long_run_.begin(), aged.long_run_.end(), plan_weight);
     const float all_lately = std::reduce(aged.lately_.begin(), aged.lately_.end());
-    const float offered = all_lately + aged.drops_;
-    const float dropped = std::max(aged.drops_ / (offered + undropped_weight),
-                                   nearest_agreeing(0, std::max(aged.drops_ - 1, 0.0F), offered));
-    HopChances hop{step_};
+    const float offered = all_lately + aged.outliers_;
+    const float dropped = std::max(aged.outliers_ / (offered + undropped_weight),
+                                   nearest_agreeing(0, std::max(aged.outliers_ - 1, 0.0F), offered));
+    HopChances hop{.step = step_, .has_drops = aged.drops_ > 0};
     float long_over = 0;
     float lately_over = 0;
     float longer = 0;
@@ -115,6 +117,7 @@ PathDelay HopChances::as_setbacks() const {
         if (const Duration width = other.mean(step) + 2 * other.deviation(step); width < least)
             std::tie(best, least) = std::pair(other, width);
     }
+    best.has_drops = has_drops;
     return best;
 }
 

@@ -18,11 +18,12 @@ struct PlannedHop {
 
 /// The distribution of one hop's delay.
 struct HopChances {
-    /// The ends of its bins, in quarter steps. A delay beyond the last counts as a drop.
+    /// The ends of its bins, in quarter steps. A delay beyond the last is a stall or a drop.
     static constexpr std::array edges{0, 1, 2, 3, 4, 5, 6, 8, 10, 12, 16, 20, 24, 32, 48, 64};
 
     Duration step{};
     std::array<float, edges.size()> over{};  ///< The chance of a delay beyond each edge, or of a drop.
+    bool has_drops = false;                  ///< Otherwise all that are beyond the last edge are stalls.
 
     [[nodiscard]] Duration edge(std::size_t bin) const { return edges.at(bin) * step / 4; }
     [[nodiscard]] PathDelay as_setbacks() const;
@@ -31,7 +32,8 @@ struct HopChances {
 /// Measures one hop's delay on two timescales.
 ///
 /// Retries are much the same for minutes, so their chances come from a long record, as far as the last few seconds
-/// agree with it. Drops come in outages, which say nothing of the time after, so only those seconds count for them.
+/// agree with it. Stalls and drops come in outages, which say nothing of the time after, so only those seconds count
+/// for them.
 class DelayMeter {
 public:
     /// Its chances change little in this time, so whatever is worked out from them may be kept as long.
@@ -62,7 +64,8 @@ private:
     Duration step_ = 1ms;
     Counts long_run_{};
     Counts lately_{};
-    float drops_ = 0;  ///< Lately.
+    float outliers_ = 0;  ///< Stalls and drops, lately.
+    float drops_ = 0;
     Instant aged_at_ = never;
 };
 

@@ -33,6 +33,7 @@ Duration PathDelay::deviation(Duration step) const {
 
 PathDelay operator+(PathDelay first, const PathDelay& second) {
     first.base += second.base;
+    first.has_drops |= second.has_drops;
     std::ranges::transform(first.rates, second.rates, first.rates.begin(), std::plus());
     return first;
 }
@@ -44,7 +45,8 @@ PathDelay operator*(int hops, PathDelay delay) {
 }
 
 // Panjer's recursion (ASTIN Bulletin, 1981) for the chance that the setbacks come to exactly so many steps.
-LateChances::LateChances(const PathDelay& delay, Duration step) : base_(delay.base), step_(step) {
+LateChances::LateChances(const PathDelay& delay, Duration step)
+    : base_(delay.base), step_(step), stalls_(delay.has_drops ? 0 : delay.rates.back()) {
     const double dropped = -std::expm1(-static_cast<double>(delay.rates.back()));
     std::array<double, most_steps + 1> exactly{std::exp(-std::reduce(delay.rates.begin(), delay.rates.end(), 0.0))};
     double left = 1 - exactly[0];
@@ -75,13 +77,22 @@ LateChances LateChances::chebyshev(const PathDelay& delay, Duration step) {
     return chances;
 }
 
+double LateChances::over_steps(std::int64_t steps) const {
+    return steps < 0 ? 1 : over_[std::min(static_cast<std::size_t>(steps), last_)];
+}
+
 double LateChances::over(Duration limit) const {
-    return limit < base_ ? 1 : over_[std::min(static_cast<std::size_t>((limit - base_) / step_), last_)];
+    if (limit < base_) return 1;
+    const std::int64_t steps = (limit - base_) / step_;
+    // One stall is as many times as likely as none as its rate says. Two count as a drop.
+    return over_steps(steps) - stalls_ * (1 - over_steps(steps - stall_steps));
 }
 
 std::optional<Duration> LateChances::bound(double q) const {
-    for (std::size_t steps = 0; steps <= last_; ++steps) {
-        if (over_[steps] <= 1 - q) return base_ + static_cast<int>(steps) * step_;
+    for (const int first : {0, stall_steps}) {
+        for (int steps = first; steps <= first + static_cast<int>(last_); ++steps) {
+            if (const Duration time = base_ + steps * step_; over(time) <= 1 - q) return time;
+        }
     }
     return std::nullopt;
 }

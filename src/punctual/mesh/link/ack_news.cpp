@@ -44,11 +44,13 @@ float take(BitReader& in) {
 void put_delay(auto& out, const PathDelay& delay) {
     put<TimeCode>(out, static_cast<float>(to_ms(delay.base)));
     for (const float rate : delay.rates) put<RateCode>(out, rate);
+    out.put_flag(delay.has_drops);
 }
 
 PathDelay take_delay(BitReader& in) {
     PathDelay delay{from_ms(take<TimeCode>(in))};
     for (float& rate : delay.rates) rate = take<RateCode>(in);
+    delay.has_drops = in.take_flag();
     return delay;
 }
 
