@@ -50,7 +50,7 @@ To see why the system has its shape, read these five first: [a schedule instead 
 ## The mesh of 0.2.0, since removed
 
 - **Sharing the air:** [the backbone](backbone.md); [the earlier choice of contention](contention-or-schedule.md); [the two compared](contention-as-a-rival.md); [a gateway's time](gateway-time.md); [uneven sites](necks.md); [what limits capacity](capacity.md)
-- **Forwarding:** [which bound](bounds.md); [commands](commands.md); [commands beside the backbone](commands-beside-a-backbone.md)
+- **Forwarding:** [which bound](bounds.md); [bounds from distributions](setbacks.md); [commands](commands.md); [commands beside the backbone](commands-beside-a-backbone.md)
 - **Frames and overhead:** [filling frames](filling-frames.md); [merged tags](merged-tags.md); [control air](overhead.md); [proofs of life, reports and receipts](upkeep.md)
 - **Overload:** [admission by capacity](admission.md); [the earlier shedding by price](shedding.md); [prices or credits](prices-or-credits.md); [when a shed flow returns](shed-flows.md); [grants](grants.md)
 - **Failures:** [finding a new gateway](rerooting.md); [planned ways out](ways-out.md); [meshes that did not heal](collapse.md); [noise that begins later](late-noise.md)

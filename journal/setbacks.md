@@ -78,10 +78,30 @@ On random shapes of path, the curve is 1.12 times the true quantile at q = 0.99.
 
 The gain in share is within the noise of five runs.
 
+## Later steps
+
+**Against Chebyshev's bound on the same measurements** (`mesh.upward.chebyshev` and `mesh.downward.chebyshev`), on four lossy sites and two cuts of `works` with 2 radios. This is the gain of the inequality alone.
+
+| | share | on time | priority 0 | loops | held out but met | flows that chatter |
+|---|---|---|---|---|---|---|
+| Chebyshev | 75.5 | 87.1 | 87.6 | 44.0 | 1.7 | 23 |
+| distributions | 83.6 | 89.9 | 95.3 | 69.1 | 0.9 | 22 |
+
+| step | result |
+|---|---|
+| A slow sensor stays admitted while its bound fits without the margin | On those six sites, flows that chatter went from 32 to 12. But a test showed that such a bound is not always kept, so it was undone |
+| A doubt lasts while the bound is over 0.9 D, for 16 s at most (kept) | 32 to 22, with other changes to the mesh between the runs |
+| A delay of 4 to 24 cycles is a stall, and no drop (kept; one bit of news) | On lossy `hall`, the rows of status that doubt a flow of <2 s, 0.998> went from 88 to 2 |
+| Links that carry commands keep close clocks, which should save 0.5 ms a hop | Share 84.7 to 84.8, and as many commands missed. Not kept |
+
+`time_to_mark.py` still passes: 96 to 100% within 2 s, and 98% or more promised under harmless loss. That was before stalls.
+
 ## What stands in the way
 
 - **Going last is a cliff.** With commands forwarded at q = 0.5, which breaks the rule, cuts A and B lost 0.15% and 0.02% of their commands, against 1.1% and 0.27%. Each hop asks for q again, so a command that has had one failure may go last, though it would nearly always have been in time.
 - **Marks are now mostly right.** On full `works` with 2 radios, and `works` and Marrowind under loss, about 11.5% of messages were on time and not promised. Of those 11.5 points, 9 belonged to flows that missed more than twice what q allows, and under 1 to flows that met q. Shorter trials would only promise flows that fail. The rest must come from delivery.
+- **Very slow sensors near their deadline.** On lossy `hall`, about 90 of 1,277 flows were held out with no miss. Those that were read send every 35 s, so a proof takes six minutes. Probes with their deadline would tell sooner, but `hall` has the least air for them.
+- **A command that is held up for two cycles at one hop counts as dropped,** whatever its deadline.
 - **Flows are still promised that then miss.** A bound from the calm can't know an alarm's overload, and the flow is marked only once its misses show.
 
 A tester, a model, ran two faults against the first version: a burst of 25% loss, and a lost gateway with loss and damage. That took 5 minutes, not the usual 20. No promise broke, but there were 12 to 17% more promised misses.
