@@ -25,6 +25,9 @@ while a working controller has the valve. But a standby must need no such right,
 
 An interest that is not allowed yet is held back and looked at again ten times a second, since a controller says it only once. So where the gateways disagree, the standby wins and the trail shows it.
 
+To check that, the simulator's controllers were once given only `--command`. Of 25 stories of standbys and splits, only the two that call `take_over` failed. Of 11 swarm seeds with a standby, nine gave the same report, and one nearly the same.
+In seed 1 the timing shifted by microseconds in a double split, and a replaced sensor then stayed silent. Its cause was not found.
+
 ## The trail
 
 Entries are history rows of a new kind under a flow number that nobody has, so they share the two disks, the repair and the warnings. The store's format did not change: gateways already kept rows of unknown kinds.
