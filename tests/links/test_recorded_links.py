@@ -59,6 +59,22 @@ class RecordedLinks(ProgramTest):
         self.assertTrue(cut)
         self.assertNotIn("good", {link["state"] for links in cut for link in links if link["age_s"] > 35})
 
+    def test_the_signal_of_a_parent_link_follows_an_obstacle_that_comes_and_goes(self) -> None:
+        plant = self.scratch / "line"
+        plant.mkdir()
+        (plant / "plant.toml").write_text("[radio]\nshadowing_db = 0\n")
+        (plant / "devices.csv").write_text("device,role,x_m,y_m\nG1,gateway,0,0\nG2,gateway,0,5\n"
+                                           "R1,repeater,22,0\nR2,repeater,46,0\nS,sensor,52,0\n")
+        (plant / "flows.csv").write_text("flow,device,direction,period_ms,deadline_ms,q\nPT,S,up,1000,500,0.95\n")
+        (self.scratch / "scenario.toml").write_text('duration_s = 140\nscore = [20, 130]\n[[event]]\n'
+                                                    'type = "obstruct"\nat_s = 50\nfor_s = 45\nloss_db = 14\n'
+                                                    'devices = ["S"]\n')
+        self.punctual("sim", plant, "scenario.toml", "--record", "record")
+        before, during, after = (self.links("S", "--at", at)[0]["parent"] for at in ("49", "94", "139"))
+        self.assertEqual({link["neighbour"] for link in (before, during, after)}, {"R2"})
+        self.assertAlmostEqual(during["signal_dbm"], before["signal_dbm"] - 14, delta=5)
+        self.assertAlmostEqual(after["signal_dbm"], before["signal_dbm"], delta=5)
+
     def test_interference_shows_on_its_channels(self) -> None:
         [place] = (row for row in csv.DictReader((PILOT / "devices.csv").read_text().splitlines())
                    if row["device"] == "PT-1040")

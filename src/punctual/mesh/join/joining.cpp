@@ -173,6 +173,7 @@ public:
     JoinState state;
     NoiseMeter noise;
     HearingCheck hearing;
+    SignalStep signal_step;
     CellWatch cell;
     ParcelRelay parcels;
     Caller caller;
@@ -225,8 +226,9 @@ private:
         NeighbourTable& table = state.tables[radio];
         const Neighbour* before = table.find(heard.sender());
         const bool had_plan = before != nullptr && before->has_plan;
-        table.on_beacon(reception, with_aged_rank(now, beacon), is_due || (heard.is_answer && caller.is_probing()),
-                        heard.is_answer);
+        const bool has_stepped = table.on_beacon(reception, with_aged_rank(now, beacon),
+                                                 is_due || (heard.is_answer && caller.is_probing()), heard.is_answer);
+        if (has_stepped && heard.sender() == state.parent()) signal_step = {heard.sender(), now};
         if (const Neighbour* known = table.find(heard.sender()); known != nullptr && known->has_plan && !had_plan)
             way_news.on_neighbour_planned(now, *known);
 
@@ -399,6 +401,7 @@ Duration Joining::search_gap(Instant now) const { return logic_->search_gap(now)
 double Joining::caution() const { return logic_->state.caution(); }
 Instant Joining::noise_changed_at() const { return logic_->noise.changed_at(); }
 Instant Joining::hearing_mended_at() const { return logic_->hearing.mended_at(); }
+SignalStep Joining::signal_step() const { return logic_->signal_step; }
 const LinkLosses& Joining::losses() const { return logic_->state.lost.losses(); }
 Instant Joining::losses_changed_at() const { return logic_->state.lost.changed_at(); }
 

@@ -13,6 +13,12 @@
 
 namespace punctual::mesh {
 
+/// The last time that a parent's signal rose or fell for good.
+struct SignalStep {
+    Address parent{};
+    Instant at = Instant::min();
+};
+
 /// Names one run of network time, from 0. Gateways that start with no peer's time draw a new one.
 enum class Epoch : std::uint32_t {};
 
@@ -96,6 +102,7 @@ public:
     [[nodiscard]] Instant noise_changed_at() const;
     /// As `HearingCheck::mended_at`.
     [[nodiscard]] Instant hearing_mended_at() const;
+    [[nodiscard]] SignalStep signal_step() const;
     [[nodiscard]] const LinkLosses& losses() const;
     /// When a link was last lost, or found mended.
     [[nodiscard]] Instant losses_changed_at() const;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 #include "punctual/mesh/join/noise_meter.hpp"
 
@@ -34,6 +35,11 @@ constexpr std::size_t least_links = 3;
 constexpr int unproven_cost = 8 * perfect_hop;
 /// That luck, which further samples dilute.
 constexpr float flattery_db = 4;
+/// One beacon in thirty is this far off a link that has been heard so often, to each side. So many in a row on one
+/// side are no chance.
+constexpr float outlier_db = 8;
+constexpr int heard_for_outliers = 8;
+constexpr int outliers_for_a_step = 4;
 /// Fading forgets its state in about this time.
 constexpr Duration fade_length = 4s;
 
@@ -93,14 +99,43 @@ Neighbour* NeighbourTable::admit(const Neighbour& newcomer) {
     return &(*worst = newcomer);
 }
 
-void NeighbourTable::on_beacon(const Reception& reception, const Beacon& beacon, bool is_due, bool is_answer) {
+float NeighbourTable::expected_dbm(std::size_t place, Channel channel) const {
+    const float mean_dbm = neighbours_[place].mean_dbm;
+    // Each of a gateway's radios has its own multipath, and the samples don't say whose they are.
+    if (neighbours_[place].gateway) return mean_dbm;
+    const ChannelSamples& samples = samples_[place][channel];
+    return (mean_dbm + samples.sum_dbm) / (static_cast<float>(samples.heard) + 1);
+}
+
+bool NeighbourTable::follow_step(std::size_t place, int error_db) {
+    Neighbour& neighbour = neighbours_[place];
+    const bool goes_on = error_db * neighbour.outliers_db > 0;
+    neighbour.outliers = (goes_on ? neighbour.outliers : 0) + (error_db != 0 ? 1 : 0);
+    neighbour.outliers_db = static_cast<std::int16_t>((goes_on ? neighbour.outliers_db : 0) + error_db);
+    if (neighbour.outliers < outliers_for_a_step) return false;
+    const float step_db = static_cast<float>(std::exchange(neighbour.outliers_db, 0)) / outliers_for_a_step;
+    neighbour.mean_dbm += step_db;
+    for (ChannelSamples& samples : samples_[place].values)
+        samples.sum_dbm += step_db * static_cast<float>(samples.heard);
+    return true;
+}
+
+bool NeighbourTable::on_beacon(const Reception& reception, const Beacon& beacon, bool is_due, bool is_answer) {
     const float dbm = signal_in(reception.rssi_dbm);
     Neighbour* known = find(reception.frame.source);
+    bool is_outlier = false;
+    bool has_stepped = false;
+    if (known != nullptr && known->has_plan && known->heard >= heard_for_outliers && !at_gateway_) {
+        const auto place = static_cast<std::size_t>(known - neighbours_.data());
+        const float error_db = dbm - expected_dbm(place, reception.channel);
+        is_outlier = std::abs(error_db) >= outlier_db;
+        has_stepped = follow_step(place, is_outlier ? static_cast<int>(std::lround(error_db)) : 0);
+    }
     Neighbour heard = known != nullptr ? *known : Neighbour{reception.frame.source};
     heard.heard = std::min<std::uint16_t>(heard.heard + 1, mean_memory);
     if (known == nullptr) heard.is_unproven = is_due && !is_answer && neighbours_.size() == hardware_.neighbours;
     heard.is_unproven &= heard.heard < least_heard;
-    heard.mean_dbm += (dbm - heard.mean_dbm) / static_cast<float>(heard.heard);
+    if (!is_outlier) heard.mean_dbm += (dbm - heard.mean_dbm) / static_cast<float>(heard.heard);
     heard.cost = static_cast<Rank>(perfect_hop * tries_at(heard.cautious_dbm()));
     if (dbm >= hardware_.sensitivity_dbm + frame_margin_db) heard.heard_well_at = reception.started_at;
     heard.heard_at = reception.started_at;
@@ -114,11 +149,12 @@ void NeighbourTable::on_beacon(const Reception& reception, const Beacon& beacon,
     heard.silences /= 2;
 
     const Neighbour* kept = known != nullptr ? &(*known = heard) : admit(heard);
-    if (kept == nullptr) return;
+    if (kept == nullptr) return false;
     ChannelSamples& samples = samples_[kept - neighbours_.data()][reception.channel];
-    samples.add(dbm);
+    if (!is_outlier) samples.add(dbm);
     if (is_due && samples.arrived < samples.due) ++samples.arrived;
     if (kept == best() || kept->way() < rank()) find_best();
+    return has_stepped;
 }
 
 void NeighbourTable::expect(Address neighbour, Channel channel) {
@@ -177,11 +213,8 @@ void NeighbourTable::on_silence(Address neighbour) {
 }
 
 float NeighbourTable::tries_on(const Neighbour& neighbour, Channel channel) const {
-    // Each of a gateway's radios has its own multipath, and the samples don't say whose they are.
-    if (neighbour.gateway) return tries_at(neighbour.cautious_dbm());
-    const ChannelSamples& samples = samples_[&neighbour - neighbours_.data()][channel];
-    const auto heard = static_cast<float>(samples.heard);
-    return tries_at(neighbour.cautious_dbm() + (samples.sum_dbm - heard * neighbour.mean_dbm) / (heard + 1));
+    const auto place = static_cast<std::size_t>(&neighbour - neighbours_.data());
+    return tries_at(neighbour.cautious_dbm() + (expected_dbm(place, channel) - neighbour.mean_dbm));
 }
 
 float NeighbourTable::clear_share() const {

@@ -11,8 +11,10 @@ namespace punctual::mesh {
 struct Neighbour {
     Address address{};
     Rank rank = no_rank;
-    Stamp stamp = 0;          ///< Of its last beacon.
-    Rank cost = perfect_hop;  ///< Of the hop to it.
+    std::uint8_t outliers = 0;     ///< Its last beacons that were all far stronger than expected, or all far weaker.
+    std::int16_t outliers_db = 0;  ///< The sum of their errors.
+    Stamp stamp = 0;               ///< Of its last beacon.
+    Rank cost = perfect_hop;       ///< Of the hop to it.
     std::optional<GatewayRadios> gateway;
     bool is_current = false;  ///< Heard in this epoch.
     bool has_plan = false;
@@ -41,7 +43,8 @@ public:
     void set_channels(const std::vector<Channel>& channels) { hardware_.channels = channels; }
 
     /// `is_due` marks the beacon of the round that was last begun, or one that was expected.
-    void on_beacon(const Reception& reception, const Beacon& beacon, bool is_due, bool is_answer);
+    /// True if it shows that the link's signal has taken a step, as behind a new obstacle. The figures then follow.
+    bool on_beacon(const Reception& reception, const Beacon& beacon, bool is_due, bool is_answer);
     /// The neighbour is about to send a beacon, for which the radio listens.
     void expect(Address neighbour, Channel channel);
     /// The radio listens to all of a round of the survey.
@@ -81,6 +84,9 @@ private:
     /// Lower is better.
     [[nodiscard]] float worth(const Neighbour& neighbour) const;
     [[nodiscard]] float tries_at(float dbm) const;
+    [[nodiscard]] float expected_dbm(std::size_t place, Channel channel) const;
+    /// Takes a beacon's error, which is zero unless it is an outlier. True if the link's figures have been moved.
+    bool follow_step(std::size_t place, int error_db);
     [[nodiscard]] float signal_in(float rssi_dbm) const;
     /// Null if it is worth less than all that the table has.
     Neighbour* admit(const Neighbour& newcomer);

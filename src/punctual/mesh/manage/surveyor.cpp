@@ -16,14 +16,16 @@ constexpr int news_gap = 30;
 constexpr int most_news_doublings = 7;
 
 Instant changed_at(const Surveyor::Findings& findings) {
-    return std::max({findings.noise_changed_at, findings.losses_changed_at, findings.hearing_mended_at});
+    return std::max(
+        {findings.noise_changed_at, findings.losses_changed_at, findings.hearing_mended_at, findings.signal_step.at});
 }
 
 }  // namespace
 
 Surveyor::Findings findings_of(const Joining& joining) {
     return {joining.surveyed_at(), joining.report_spread(), joining.noise_changed_at(), joining.losses_changed_at(),
-            joining.losses(),      joining.hears_a_plan(),  joining.caution(),          joining.hearing_mended_at()};
+            joining.losses(),      joining.hears_a_plan(),  joining.caution(),          joining.hearing_mended_at(),
+            joining.signal_step()};
 }
 
 void Surveyor::follow(Instant now, const SharedTime& time) {
@@ -86,6 +88,11 @@ std::optional<DeviceReport> Surveyor::poll(Instant now, const Findings& findings
     DeviceReport news{.purpose = DeviceReport::Purpose::news, .losses = findings.losses, .channels = channels_};
     if (findings.noise_changed_at != Instant::min()) news.noise = to_report(measure().noise_dbm, hardware_);
     news.hears_well_again = findings.hearing_mended_at != Instant::min();
+    if (times_told_ <= least_times_told && findings.signal_step.at != Instant::min()) {
+        RadioSurvey survey = measure();
+        std::erase_if(survey.heard, [&](const HeardLink& link) { return link.from != findings.signal_step.parent; });
+        fill(news, survey, 0, small_parcel_bytes);
+    }
     return news;
 }
 

@@ -20,6 +20,7 @@ public:
         bool hears_a_plan = false;
         double caution = 1;
         Instant hearing_mended_at = Instant::min();
+        SignalStep signal_step;
     };
     using Measure = std::function<RadioSurvey()>;
 
