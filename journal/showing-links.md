@@ -48,6 +48,10 @@ Now a node's figures are also stale if they are older than its last lost link, u
 With 17 dB on each of 20 of the pilot's sensors in turn, from 50 s of 100, the parent link was called good in 16 runs before and in 3 after. Those three lost no link and kept their promises,
 so the gateways have no sign of the change. Of the other devices' 1,360 parent links, 7 became stale. Only a report of real traffic's signal would show the rest.
 
+A device now reports a step in its parent's signal: four beacons in a row that are all 8 dB off, to one side. It moves that link's figures on every channel by their mean, and moves them back in the same way.
+Just before, 1 of the 20 runs still had a good link, at -78 dBm. It now reads -92 dBm and `weak`, and none is good. It takes four beacons, or about 16 s. A step of under 8 dB, or on another link, is not reported.
+Acknowledgements would give more samples, but their power changes with the plan.
+
 ## Details that the manual leaves out
 
 With no controller running, `links` takes 10 s if a sensor is silent. `joins` is how often a device has started or found a new network. For `stale`, only a flow's way up counts as a use of a link.
