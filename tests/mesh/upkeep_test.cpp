@@ -79,6 +79,15 @@ protected:
     Instant now = start;
 };
 
+TEST_F(BusyGateway, TellsFewStatesWhileARelayShedsAlthoughItIsCalm) {
+    grants_in(10s, 10ms);
+    const Payload shed = encode(ProofBody{.verdict = Verdict::shed});
+    set_all(FlowState::degraded, false);
+    issuer.on_message(now, {.kind = Kind::proof, .payload = {shed.begin(), shed.end()}});
+    EXPECT_LE(grants_in(9s, 10ms), 5);
+    EXPECT_GT(grants_in(11s, 10ms), 90);
+}
+
 TEST_F(BusyGateway, TellsFewStatesUntilItIsCalm) {
     set_all(FlowState::admitted, false);
     EXPECT_EQ(grants_in(10s), 5);
