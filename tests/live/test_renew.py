@@ -87,6 +87,12 @@ class Certificates(RenewalTest):
 
 
 class Keys(RenewalTest):
+    def test_one_new_hop_key_is_one_row_of_the_audit_trail(self) -> None:
+        self.spread()
+        self.punctual("renew", "hop-key")
+        rows = eventually(lambda: self.attempt("history", "--kind", "audit"))
+        self.assertEqual([row["detail"] for row in rows], ["hop key: number 1"])
+
     def test_the_plant_key_is_not_renewed_over_an_edit_that_was_only_provisioned(self) -> None:
         self.spread()
         for name in "devices.csv", "flows.csv":

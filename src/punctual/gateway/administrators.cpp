@@ -61,6 +61,8 @@ void Administrators::record_renewals(Instant now) {
     if (keys == before || renewer == links_.end()) return;
     constexpr std::array stages{"in force", "announced", "issued to the devices", "switched to"};
     const bool is_plant_key = keys.stage != before.stage || keys.key != before.key;
+    // `renew` begins by giving the keys in force a new version.
+    if (!is_plant_key && keys.hop_renewals == before.hop_renewals) return;
     record(is_plant_key ? fmt::format("plant key: the new one is {}", stages.at(number(keys.stage)))
                         : fmt::format("hop key: number {}", keys.hop_renewals),
            keys.version);
