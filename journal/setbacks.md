@@ -86,6 +86,20 @@ The gain in share is within the noise of five runs.
 |---|---|---|---|---|---|---|
 | Chebyshev | 75.5 | 87.1 | 87.6 | 44.0 | 1.7 | 23 |
 | distributions | 83.6 | 89.9 | 95.3 | 69.1 | 0.9 | 22 |
+| on unused layouts, four lossy and four of `any`: Chebyshev | 89.0 | 95.3 | 94.7 | 77.8 | 1.2 | 32 |
+| the same: distributions | 92.5 | 96.1 | 98.6 | 86.0 | 0.9 | 19 |
+
+All of that second gain is on the lossy sites. On `any`, the share changed by -1.3, -1.2, 0 and +2.0 points, and two sites held fewer loops.
+
+**The two errors of admission,** by `tools/needless_marks.py`, before the steps below. The aim was under 2% for each.
+
+| | lossy `hall` | lossy third | cut A of `works`, lossy | the same, with 2 radios and no loss |
+|---|---|---|---|---|
+| held out but met | 1.8% | 0.6% | 0.3% | 0.3% |
+| promised but missed | 1.0% | 1.5% | 7.0% | 5.3% |
+| of 25 flows that were not held, those that could be met by force | 18 | 16 | 5 | 5 |
+
+The flows that are not held are mostly slow, with a few dozen messages or fewer, so meeting q by force says little of each.
 
 | step | result |
 |---|---|
