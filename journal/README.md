@@ -9,7 +9,7 @@ To see why the system has its shape, read these five first: [a schedule instead 
 
 ## The mesh
 
-- **Its place in the program:** [two meshes side by side](mesh-seam.md); [deleting the old one](deleting-the-old-mesh.md); [in real processes](mesh-live.md); [its scores](mesh-scoreboard.md); its check from outside, [first](check-planned-mesh.md) and [again](check-planned-mesh-again.md); [what faults leave behind](mesh-after-faults.md); [one way back for a stranded device](mesh-way-back.md); [why flows are slow to return](mesh-slow-returns.md)
+- **Its place in the program:** [where the main job's time goes](where-the-time-goes.md); [two meshes side by side](mesh-seam.md); [deleting the old one](deleting-the-old-mesh.md); [in real processes](mesh-live.md); [its scores](mesh-scoreboard.md); its check from outside, [first](check-planned-mesh.md) and [again](check-planned-mesh-again.md); [what faults leave behind](mesh-after-faults.md); [one way back for a stranded device](mesh-way-back.md); [why flows are slow to return](mesh-slow-returns.md)
 - **Hard starts:** [a distant crowd](mesh-crowds.md); [devices that get power late](mesh-false-starts.md)
 - **Time and links:** [network time](mesh-network-time.md); [the survey](mesh-survey-and-parcels.md); [links that change](mesh-following-links.md); [one record of their health](mesh-link-health.md)
 - **Plans:** [the scheduler](mesh-scheduler.md); [who plans](mesh-managing-plans.md); [changing plans](mesh-changing-plans.md); [delivering them sooner](mesh-plan-delivery.md); [standby plans](mesh-standby-plans.md); [gateways that return](mesh-gateways-that-return.md); [deaf and flapping gateways](mesh-trusting-gateways.md); [reaching relays](mesh-reaching-relays.md); [the survey on disk](mesh-stored-survey.md)
@@ -37,7 +37,7 @@ To see why the system has its shape, read these five first: [a schedule instead 
 
 - **The radio:** [receive windows and RSSI](receive-windows.md); [repeating windows](repeating-windows.md); [links from a trace](measured-links.md); [two kinds of k7 row](k7-traces.md)
 - **The simulator:** [clock, disks and memory](simulator.md); [a fast air](air-speed.md); [the closing report](closing-report.md)
-- **A complex:** [joining its areas](joining-areas.md); [its benchmark in real processes](complex-benchmark.md)
+- **A complex:** [joining its areas](joining-areas.md); [its benchmark in real processes](complex-benchmark.md), and [on real machines](complex-on-real-machines.md)
 - **For users:** [reading their files](reading-users-files.md); [`plan`](planning.md); [the page](page.md); [what the page may claim](page-keeps-to-what-it-knows.md); [Modbus and MQTT](bridges.md); [Modbus maps](modbus-maps.md); [the bridges' defaults](bridge-defaults.md); [OPC UA](opc-ua.md); [showing links](showing-links.md); [notices](notices.md); [offering a rate](rate-offers.md); [typed instruments](instruments.md); [the rest of a record](record-format.md)
 - **What it is measured against:** [the baselines](baselines.md); [the first version](first-version.md); [the standards](conformance.md)
 - **Figures of earlier releases:** [what the fixes since 0.3.0 cost](scoreboard-after-the-fixes.md); [routers and sites](figures.md); [time and memory](benchmarks.md); [closed loops](closed-loops.md)
