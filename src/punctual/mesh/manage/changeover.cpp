@@ -25,6 +25,7 @@ constexpr int patience = 120;
 /// To start without them would cost more flows than an ordinary change gains.
 constexpr int patience_with_many = 360;
 /// A crowd that lacks its parts at the start must contend for them, which took Marrowind from 0.80 on time to 0.45.
+/// A small plan that few hold waits as long, if the one in force works.
 constexpr int patience_with_a_crowd = 5 * patience_with_many;
 
 /// Devices for each gateway. So few call for their new neighbours' clocks while the notice spreads, and harm no flow.
@@ -180,8 +181,9 @@ bool Changeover::is_due(Instant now, const Change& change, const Progress& progr
         };
         std::size_t served = 0;
         for (const Region& region : change.regions) served += std::ranges::count_if(region.members.devices, is_served);
-        return progress.carried >= served ||
-               has_stalled(progress.devices <= small_plant ? patience_with_many : patience_with_a_crowd);
+        const bool may_risk_it =
+            progress.devices <= small_plant && (change.is_urgent || 2 * progress.carried >= served);
+        return progress.carried >= served || has_stalled(may_risk_it ? patience_with_many : patience_with_a_crowd);
     }
     if (change.is_urgent) return now >= watch.nearly_all_at;
     return now >= watch.nearly_all_at + settling_time(change, progress) &&
