@@ -115,8 +115,9 @@ std::optional<StateFolder> find_state_folder(const std::optional<Path>& plant_fo
     if (running.size() == 1) return StateFolder{running.front()};
     if (fs::exists(usual) && (running.empty() || is_running(usual) == true)) return StateFolder{usual};
     if (running.empty()) return std::nullopt;
-    throw BadInput(
-        fmt::format("several plants are running; choose one with\n  --state {}", fmt::join(running, "\n  --state ")));
+    throw BadInput(fmt::format(
+        "several plants are running; name the folder of a plant or a complex, or choose one with\n  --state {}",
+        fmt::join(running, "\n  --state ")));
 }
 
 bool is_running(const StateFolder& state) { return is_running(state.root) == true; }
