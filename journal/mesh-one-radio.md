@@ -62,3 +62,21 @@ On Marrowind, commands still spoilt one frame in five to the gateways. Whole ala
 Never pre-empting has the best share, but pays for it with priority 0. The chosen gap takes `any` 7 from 0.78 / 0.68 to 0.56 / 0.83.
 
 The first try showed a worse fault. A gateway that kept to its gaps could leave a link no room for a parcel. The checker then refused every plan, and the plant never started. Such a link may now pre-empt. No ordinary input is known to show it, so it has no test.
+
+## A gap after each slot
+
+Once [links could wait for a gap in turn](mesh-command-windows.md), the gap's slack was more than commands needed. It had left Marrowind three slots. Single runs of cuts, share / priority 0:
+
+| | Marrowind, two cuts | `any` 7 and a `skid` |
+|---|---|---|
+| three slots and two gaps; two slots on the skids | 0.24 / 0.95, 0.27 / 0.91 | 0.62 / 0.96, 0.77 / 0.94 |
+| **kept for Marrowind:** one more slot, and a gap after each | 0.27 / 1.00, 0.33 / 1.00 | 0.78 / 0.66, 0.92 / 0.91 |
+| one more slot, in two gaps | | 0.80 / 0.75, 0.89 / 0.87 |
+| one more slot, and the skids may pre-empt | | 0.41 / 0.70, 0.82 / 0.93 |
+| one more slot, and fewer relays that take commands | | 0.63 / 0.50, 0.88 / 0.83 |
+| five slots and two gaps, with such relays (its second cut is another) | 0.12 / 0.77, 0.35 / 0.91 | |
+
+A skid's third slot would gain 0.15 of the share at priority 0's cost, so it keeps two.
+
+**What stands in the way of 0.70.** Four slots carry 121 frames a second. They were 72% full and 90% of them arrived, and proofs and receipts took about 30% of their bits.
+Full frames that all arrive would give a share of about 0.5. More needs a fifth slot, which only commands that ride in polls leave time for. Polls were not built.

@@ -41,6 +41,26 @@ TEST(CommandRouter, SizesALinksWindowsForItsBestValveAndOneForTheLongestCommand)
     EXPECT_GT(first.essential_bits, 64 * byte_bits);
 }
 
+TEST(CommandRouter, GoesRoundBusyRelaysOnlyIfTheDeadlineLeavesTimeForIt) {
+    const auto crosses_the_wall = [](Duration deadline) {
+        constexpr int side = 9;
+        PlanningTask task = grid_task(side, side, {0});
+        add_flow(task, side - 1, Direction::down, 250ms, deadline);
+        scheduler::Draft draft(task);
+        std::vector<double> busy(draft.model.size());
+        std::vector<scheduler::RadioIndex> wall;
+        for (const int row : {0, 1, 2, 3}) {
+            for (const int column : {3, 4, 5})
+                wall.push_back(*draft.model.find(static_cast<Address>(row * side + column)));
+        }
+        for (const scheduler::RadioIndex relay : wall) busy[relay] = 0.5;
+        scheduler::CommandRouter(draft).sketch(busy);
+        return std::ranges::any_of(wall, [&](scheduler::RadioIndex relay) { return draft.radios[relay].commands > 0; });
+    };
+    EXPECT_FALSE(crosses_the_wall(500ms));
+    EXPECT_TRUE(crosses_the_wall(60ms));
+}
+
 TEST(MakePlan, AGatewayWhoseOneRadioIsHalfTakenByCommandsPreemptsNothing) {
     PlanningTask task = grid_task(7, 7, {24}, 3);
     task.gateways.front().radios = 1;

@@ -66,6 +66,9 @@ struct Fitted {
         /// command.
         double command_relay_share = 0.35;
         double share_per_command = 0.24;
+        /// Over 1, so that readings leave a relay of a dozen valves even if all its neighbours are full. At 0.7, cells
+        /// with few neighbours of their gateway lost a tenth of priority 0 (journal/mesh-command-routes.md).
+        double most_kept_for_commands = 1.2;
         /// Heavy devices behind a relay that would be busier than this are planned for less than they ask. The rest
         /// would be shed anyway, and its price would send every flow there over links that hardly work.
         double most_busy = 0.65;
@@ -155,6 +158,8 @@ struct Fitted {
         double new_link_cost = 0.8;
         double new_detour_link_cost = 2;
         double tight_share = 0.17;
+        /// A route whose weighted time takes more of its deadline goes through busier relays, if that is quicker.
+        double slow_share = 0.35;
         /// The share of its commands that a detour is planned for.
         double detour_share = 0.03;
     } routes;

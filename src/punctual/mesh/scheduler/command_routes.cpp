@@ -49,6 +49,7 @@ CommandRouter::CommandRouter(Draft& draft)
       inlets_(draft.model.size()),
       outlets_(draft.model.size()),
       busy_costs_(draft.model.size()),
+      hears_a_gateway_(draft.model.size()),
       routes_(draft.demand.valves.size()),
       route_counts_(draft.model.size()) {
     if (routes_.empty()) return;
@@ -69,7 +70,9 @@ CommandRouter::CommandRouter(Draft& draft)
             if (inlet.tries < inlets.back().tries) inlets.back() = inlet;
         }
         for (const Inlet& inlet : inlets) {
-            if (draft.is_gateway(inlet.from)) outlets_[inlet.from].push_back(&inlet);
+            if (!draft.is_gateway(inlet.from)) continue;
+            outlets_[inlet.from].push_back(&inlet);
+            hears_a_gateway_[device] = true;
         }
     }
 }
@@ -120,9 +123,17 @@ void CommandRouter::count_routes() {
 }
 
 /// With the wait behind other commands.
-double CommandRouter::relay_cost(RadioIndex device) const {
+double CommandRouter::relay_cost(RadioIndex device, double regard) const {
     const double commands = draft_.radios[device].commands;
-    return busy_costs_[device] + fitted_.other_command_cost * commands * (1 + commands / 10);
+    // Readings can be led round any other relay, but the first ring has no way round it.
+    return busy_costs_[device] * (hears_a_gateway_[device] ? 1 : regard) +
+           fitted_.other_command_cost * commands * (1 + commands / 10);
+}
+
+bool CommandRouter::is_slow(const Route& route, const ValveDemand& valve) {
+    double time = 0;
+    for (Inlet* inlet : route) time += inlet->tries * try_time(*inlet, draft_.sizes.slot(valve.needs.largest_bits));
+    return time > fitted_.slow_share * ms_per_tick * cycle_ticks * draft_.sizes.in_cycles(valve.needs.deadline);
 }
 
 /// Of one more frame. It rises with the share of the gateway's time for commands that is in use.
@@ -154,7 +165,7 @@ bool CommandRouter::fits_tables(const Inlet& inlet, const ValveDemand& valve, bo
 template <class IsStart, class ExtraCost>
 CommandRouter::Route CommandRouter::search(const ValveDemand& valve,
                                            std::span<const std::pair<double, RadioIndex>> ends, IsStart is_start,
-                                           ExtraCost extra_cost) {
+                                           ExtraCost extra_cost, double regard) {
     std::vector<double> costs(inlets_.size(), std::numeric_limits<double>::infinity());
     std::vector<Inlet*> onward(inlets_.size());
     using Reached = std::pair<double, RadioIndex>;
@@ -172,7 +183,7 @@ CommandRouter::Route CommandRouter::search(const ValveDemand& valve,
             for (Inlet* inlet = onward[node]; inlet != nullptr; inlet = onward[inlet->to]) route.push_back(inlet);
             break;
         }
-        const double here = cost + relay_cost(node);
+        const double here = cost + relay_cost(node, regard);
         for (Inlet& inlet : inlets_[node]) {
             if (here + inlet.cost + inlet.tries * ms_per_tick * slot >= costs[inlet.from]) continue;
             const std::optional<double> extra = extra_cost(inlet);
@@ -215,8 +226,12 @@ void CommandRouter::reroute(std::size_t valve, bool within_tables) {
         return prices[inlet.from] * (own_share + std::exp(-company));
     };
     const std::array ends{std::pair(0.0, device)};
-    routes_[valve] = search(
-        demand, ends, [&](RadioIndex node) { return draft_.is_gateway(node); }, extra_cost);
+    // A valve gives way to readings only as far as its deadline lets it.
+    for (const double regard : {1.0, 1.0 / 3, 1.0 / 9}) {
+        routes_[valve] = search(
+            demand, ends, [&](RadioIndex node) { return draft_.is_gateway(node); }, extra_cost, regard);
+        if (!is_slow(routes_[valve], demand)) break;
+    }
     load(valve, 1);
 }
 

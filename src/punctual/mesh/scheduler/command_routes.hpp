@@ -42,7 +42,8 @@ private:
     const std::bitset<cycle_ticks>& clear_starts(RadioIndex node, int slot);
     double try_time(Inlet& inlet, int slot);
     void count_routes();
-    [[nodiscard]] double relay_cost(RadioIndex device) const;
+    [[nodiscard]] double relay_cost(RadioIndex device, double regard) const;
+    [[nodiscard]] bool is_slow(const Route& route, const ValveDemand& valve);
     [[nodiscard]] double gateway_price(RadioIndex gateway) const;
     [[nodiscard]] bool fits_tables(const Inlet& inlet, const ValveDemand& valve, bool ends_route) const;
     void load(std::size_t valve, double sign);
@@ -51,16 +52,17 @@ private:
     void add_detours(std::size_t valve);
 
     /// Dijkstra's algorithm, backwards from `ends`, each with its cost so far, to the first node that `is_start`.
-    /// `extra_cost` of an inlet is none where it can't be used.
+    /// `extra_cost` of an inlet is none where it can't be used. `regard` is how much of `busy_costs_` to charge.
     template <class IsStart, class ExtraCost>
     Route search(const ValveDemand& valve, std::span<const std::pair<double, RadioIndex>> ends, IsStart is_start,
-                 ExtraCost extra_cost);
+                 ExtraCost extra_cost, double regard = 1);
 
     Draft& draft_;
     const Fitted::Routes& fitted_ = draft_.fitted.routes;
     std::vector<std::vector<Inlet>> inlets_;          ///< By the device that they lead to.
     std::vector<std::vector<const Inlet*>> outlets_;  ///< By gateway.
     std::vector<double> busy_costs_;
+    std::vector<bool> hears_a_gateway_;
     /// By node and slot's length, the ticks at which the slot touches no appointment.
     std::map<std::pair<RadioIndex, int>, std::bitset<cycle_ticks>> clear_starts_;
     std::map<const DraftLink*, std::uint8_t> best_priorities_;

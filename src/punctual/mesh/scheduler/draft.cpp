@@ -7,8 +7,8 @@
 namespace punctual::mesh::scheduler {
 namespace {
 
-/// A sender prefers its other windows to one that pre-empts an appointment.
-constexpr float pre_empting_use = 0.25F;
+/// A command pre-empts an appointment only when it has no time left to wait for another window.
+constexpr float pre_empting_use = 0.05F;
 
 }  // namespace
 

@@ -316,7 +316,7 @@ void TreeSearch::keep_time_for_commands() {
         const double kept = std::max(fitted_.command_relay_share, (fitted_.free_slots - 1) * slot) +
                             commands * fitted_.share_per_command;
         vertices_[radio].most_busy_for_bursts = commands > 0 ? 1 - fitted_.free_slots * slot : unreachable;
-        vertices_[radio].kept_for_commands = commands > 0 ? std::min(kept, 2 * fitted_.command_relay_share) : 0;
+        vertices_[radio].kept_for_commands = commands > 0 ? std::min(kept, fitted_.most_kept_for_commands) : 0;
     }
 }
 
