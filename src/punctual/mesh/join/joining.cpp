@@ -261,13 +261,22 @@ private:
                2 * state.tables.front().current() < state.hardware.neighbours;
     }
 
-    /// A node that has missed the survey has only the answers to its calls.
+    /// When a late gateway has listened for long enough to know whom to probe. In a large plant a few seconds are
+    /// little beside the plan's delivery, and a gateway that knows few links gets a cell that they can't carry.
+    [[nodiscard]] Instant listened_at() const {
+        const Timetable& timetable = state.synced->timetable;
+        if (timetable.has_slot_for_each()) return state.synced->since;
+        return state.synced->since + std::min(timetable.report_spread(), Timetable::beacon_period(state.timing));
+    }
+
+    /// A node that has missed the survey has little more than the answers to its calls.
     Instant run_late_survey(Instant now) {
         if (!came_late || late_survey_end != never) return never;
         if (sweep_at_ != never) {
             if (now < sweep_at_) return sweep_at_;
-            sweep_at_ = never;
             owes_probes_ = !state.has_hop_key(now);
+            if (owes_probes_ && now < listened_at()) return listened_at();
+            sweep_at_ = never;
             if (owes_probes_) caller.sweep(now, late_gateway_sweeps);
         }
         if (!caller.is_sweeping() && std::exchange(owes_probes_, false)) {

@@ -27,7 +27,10 @@ void LinkProber::begin(Instant now) {
     calls_left_ = 2 * most_probed(state_) * samples_per_channel(state_.hardware) * state_.hardware.channels.size();
     for (NeighbourTable& table : state_.tables) table.forget_misses();
     state_.wakeup = now;
-    ends_at_ = state_.is_gateway ? now + gateway_probing_time * state_.timing.cycle() : never;
+    // A large plant's plan is long in coming in any case.
+    const Duration probing_time =
+        std::max<Duration>(gateway_probing_time * state_.timing.cycle(), state_.synced->timetable.report_spread() / 2);
+    ends_at_ = state_.is_gateway ? now + probing_time : never;
     call_at_ = now + (state_.is_gateway ? 0 : first_call_wait) * state_.timing.cycle();
 }
 
