@@ -53,5 +53,36 @@ TEST_F(PardonedValve, IsNotAdmittedOnlyToBeMarkedAtItsFastestPace) {
     EXPECT_EQ(admissions(), seat.state(valve) == FlowState::admitted ? 1 : 0);
 }
 
+/// A gateway comes to a running plant, and a sensor relapses on its old path for longer than a pardon may wait.
+struct LateGateway : testing::Test, Bench {
+    LateGateway() {
+        gateways[2].running = false;
+        admit(seat, pressure);
+        run_clean(70);
+        gateways[2].running = true;
+        run_clean(15);
+        for (int mark = 0; mark < 2; ++mark) {
+            while (seat.state(pressure) != FlowState::admitted) run_clean(1);
+            repeat(3, 1s, [&](int) { sample(pressure, std::nullopt); });
+        }
+    }
+    void run_clean(int seconds) {
+        repeat(seconds, 1s, [&](int) { sample(pressure); });
+    }
+
+    Seat& seat = add({pressure});
+};
+
+TEST_F(LateGateway, LeavesALongTrialAsItIsWhileItCarriesNothing) {
+    run_clean(7);
+    EXPECT_EQ(seat.state(pressure), FlowState::degraded);
+}
+
+TEST_F(LateGateway, ShortensThatTrialOnceItCarries) {
+    heard_only_by = LinkId{2};
+    run_clean(7);
+    EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+}
+
 }  // namespace
 }  // namespace punctual::controller_test

@@ -459,22 +459,22 @@ void Controller::Logic::beat() {
         new_paths && answering_ >= 2 && around.now > std::max(around.started, fewer_since_) + long_absence;
     if (answering < answering_) fewer_since_ = around.now;
     const bool has_come = answering > std::exchange(answering_, answering);
+    const auto carriers = std::ranges::count_if(around.gateways.all(), &GatewayLink::has_heard_devices);
     if (is_new_to_a_running_mesh) {
         pardon_by_ = around.now + time_to_take_a_cell;
-        awaits_new_plan_ = true;
+        carriers_before_ = carriers;
         pardon(Direction::up);
     } else if (has_come || (new_paths && around.now > around.started + control::notice)) {
         flows.pardon_all(new_paths);
     }
-    const bool all_carry =
-        awaits_new_plan_ && std::ranges::all_of(around.gateways.all(), &GatewayLink::has_heard_devices);
-    if (around.now >= pardon_by_ || (all_carry && pardon_by_ != never)) {
+    const bool carries_now = carriers_before_ && carriers > *carriers_before_;
+    if (carries_now) carriers_before_.reset();
+    if (pardon_by_ != never && (around.now >= pardon_by_ || carriers == std::ssize(around.gateways.all()))) {
         pardon_by_ = never;
         pardon(Direction::down);
-    } else if (all_carry) {
+    } else if (carries_now) {
         flows.on_new_plan();
     }
-    awaits_new_plan_ &= !all_carry;
     // It may have missed checkpoints, or bring another controller.
     if (has_come) flows.save_all();
     history.poll(around.now);

@@ -123,7 +123,8 @@ private:
     std::ptrdiff_t answering_while_listening_ = 0;
     Instant fewer_since_ = Instant::min();  ///< When a gateway last stopped answering.
     Instant pardon_by_ = never;
-    bool awaits_new_plan_ = false;    ///< A gateway has come after a long absence, and carries nothing yet.
+    /// How many gateways carried devices when another came after a long absence. Nothing once one more does.
+    std::optional<std::ptrdiff_t> carriers_before_;
     Instant majority_since_ = never;  ///< Since when one has answered at every beat.
     bool has_been_away_ = false;
     bool knew_all_others_ = false;    ///< At the last `take_over_notes`.
