@@ -94,29 +94,17 @@ private:
         return borders;
     }
 
-    /// In radios. Each good neighbour can relay a quarter of what a radio takes.
-    [[nodiscard]] double capacity_of(const PlannedGateway& gateway) const {
-        std::map<RadioIndex, double> worths;
-        for (const Hop hop : hops_[model_.find(gateway.address).value_or(0)])
-            worths[hop.to] = std::max(worths[hop.to], 1 - (hop.length - 1) / 10.0);
-        double ring = 0;
-        for (const auto& [relay, worth] : worths) ring += worth;
-        return gateway.radios * std::clamp(ring / 4 / gateway.radios, 0.01, 1.0);
-    }
-
     /// A gateway that has more load for each radio than its neighbours charges a toll, which moves their borders.
     std::vector<std::size_t> balanced_cells() {
         std::vector<double> tolls(plant_.gateways.size());
         std::vector<std::size_t> cells = nearest_cells(tolls);
         const Borders borders = borders_of(cells);
         std::vector<std::size_t> best = cells;
-        std::vector<double> capacities;
-        for (const PlannedGateway& gateway : plant_.gateways) capacities.push_back(capacity_of(gateway));
         double least_squares = std::numeric_limits<double>::infinity();
         for (int round = 0; round < balancing_rounds && tolls.size() > 1; ++round) {
             std::vector<double> loads(tolls.size());
             for (const RadioIndex node : model_.all()) {
-                if (cells[node] != no_cell) loads[cells[node]] += bits_[node] / capacities[cells[node]];
+                if (cells[node] != no_cell) loads[cells[node]] += bits_[node] / plant_.gateways[cells[node]].radios;
             }
             double squares = 0;
             for (const double load : loads) squares += load * load;
