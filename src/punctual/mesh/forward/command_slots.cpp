@@ -44,15 +44,8 @@ public:
         LinkLoads loads = gather(commands);
         if (loads.size() > 1) {
             for (LinkLoad& load : loads) load.merit = merit_of(load);
-            const auto can_wait = [&](const LinkLoad& load) { return load.risk * growth(cycle_ticks / 4.0) < 1; };
-            const bool have_time = std::ranges::all_of(loads, can_wait);
-            std::ranges::stable_sort(loads, {}, [&](const LinkLoad& load) {
-                const auto [is_spare, is_unfit, rank] = importance(*load.first);
-                const Message& command = load.first->item->message;
-                const bool goes_ahead = have_time && is_unfit && command.tenure != Tenure::heavy_newcomer &&
-                                        ticks_until(command.expires) > 0.3 * cycle_ticks;
-                return std::tuple(is_spare, is_unfit && !goes_ahead, rank, !goes_ahead, -load.merit);
-            });
+            std::ranges::stable_sort(
+                loads, {}, [](const LinkLoad& load) { return std::pair(importance(*load.first), -load.merit); });
         }
         for (std::size_t place = 0; place < loads.size(); ++place)
             loads[place].slot = best_slot(loads[place], {loads.data(), place});
