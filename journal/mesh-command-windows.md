@@ -36,7 +36,7 @@ The last row showed that a tighter bound was worth more than any rule for waitin
 | tried | result |
 |---|---|
 | Links in the order of their most urgent command | The skids' share fell by 0.03, since a saturated radio sat waiting for that link's window |
-| A command that no bound fits goes ahead of those that have time, in two forms | 8.7% missed for 9.0% on the skids, and 2.7% for 2.5% on five other sites |
+| A command that no bound fits goes ahead of those that have time, in two forms (the second is 6de4fc7c) | 8.7% missed for 9.0% on the skids, and 2.7% for 2.5% on five other sites |
 | Waiting before a retry, until the relay has passed on what it may have got | Not built. After a failure, tries succeed 0.49 to 0.56 of the time whether they wait 2 ms or 7 |
 | Closer clocks on links that carry commands | No gain beyond noise |
 | Pre-empting windows that touch only one appointment | Frames to gateways succeeded 0.925 of the time either way, over eleven sites |
@@ -46,9 +46,10 @@ The last row showed that a tighter bound was worth more than any rule for waitin
 
 ## The cell of `works` 4 that lost its valves
 
-GW-2 has seven usable neighbours, where other gateways have up to twenty. Readings make all of them busy for 40 to 87% of the cycle.
+GW-2 has seven relays in its first ring, and about a third as many usable neighbours as the best gateway. Readings make all of them busy for 40 to 87% of the cycle.
 Its 35 valves are 4 to 8 hops away, and share two of those relays. Under loss each such relay needs two tries for a command, so it is seldom listening, and half of the gateway's frames fail.
-With no bound at all, the cut still loses 30% of its commands. So the cell lacks relays' time, and a few repeaters beside the gateway are the cure.
+In a separate run with no bound at all, the cut still loses 30% of its commands. So the cell lacks relays' time. Repeaters beside the gateway should cure that, and were not tried.
 
 Dividing the plant by each gateway's neighbours, and not only its radios, moved readings but few valves, which are far from the borders.
-Whole `works` 4 with loss went from 0.70 to 0.72 and its priority 0 from 0.74 to 0.78. `works` 2 without loss went from 0.93 to 0.92 and from 0.99 to 0.97. It was not kept.
+Whole `works` 4 with loss went from 0.70 to 0.72 and its priority 0 from 0.74 to 0.78. `works` 2 without loss went from 0.93 to 0.92 and from 0.99 to 0.97. It was not kept (00c0708c).
+[Keeping relays free for commands](mesh-command-routes.md) mended that cell on a clean air.
