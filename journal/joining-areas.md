@@ -50,3 +50,9 @@ So the areas' sessions share one sign of life and one doorbell.
 
 It is fetched twice a second, and has at most 40 alarms and 50 loops, the worst first. With every flow of ten areas marked and reasons of 300 bytes, a test holds it under 100 kB/s. Three small areas take 1.7 kB each time.
 In headless Chromium, on a busy machine, an area whose gateways were frozen showed as lost after 1.3, 1.1 and 1.1 s, and one that was killed after 1.1 s.
+
+## The trial
+
+A model that had not written it set up three areas from the manual's page alone, adopted one while it ran, closed the Python loop, and froze and stopped areas. No wrong valve moved. It did not try C++, `--addresses` or a browser, and the commands were on main before it began.
+It found three ways in which `credential` gave other rights than the user meant, and all are now refused: a forgotten name made a client called after the area, which commanded everywhere; `--only` seemed to narrow a client that kept its other areas; and `--only` could leave out the area that was to be commanded.
+It also found that areas were printed in the order in which they ended, and that `send` did not name the area. A test found that Python's `lacking` named an area that was still being dialled.

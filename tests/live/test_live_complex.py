@@ -74,7 +74,8 @@ class Complex(ComplexTest):
 
         self.assertIn("east: no gateway answers", self.punctual("watch", "--access", access, "--for", "3", status=1))
         self.assertIn("no answer from east", self.punctual("send", "--access", access, "LV-9.OUT", "1", status=3))
-        self.assertIn("confirmed", self.punctual("send", "--access", access, "south:LV-9.OUT", "1", "--wait", "60"))
+        self.assertIn("south:LV-9.OUT: confirmed",
+                      self.punctual("send", "--access", access, "south:LV-9.OUT", "1", "--wait", "60"))
         self.assertIn("east", self.punctual("credential", self.complex, "operator", "--revoke", status=1))
 
         watch = self.start("watch", "--access", access, "east:PT-2.PV", "--json")
@@ -162,6 +163,12 @@ class Complex(ComplexTest):
         before = (folder / "north/credential.pem").read_text()
         self.punctual("credential", self.complex, "room", "--command", "south")
         self.assertNotEqual((folder / "north/credential.pem").read_text(), before)
+
+        for cause, words in {"is an area": "--command south",
+                             "exists already in": "room --command south --only south:LC-9",
+                             "names nothing in": "other --command north --only south:LC-9"}.items():
+            self.assertIn(cause, self.punctual("credential", self.complex, *words.split(), status=2))
+        self.assertRegex(self.punctual("credential", self.complex, "--list"), "(?s)Area north.*Area south.*Area east")
 
         vendor = self.credential("vendor", "--only", "LC-9", "north:PT-2.PV", "--until", "1h")
         self.assertEqual({each.name for each in vendor.iterdir()}, {"complex.toml", "north", "south"})

@@ -21,7 +21,10 @@ void in_area(const std::string& area, const std::function<void()>& work) try { w
     throw BadInput(fmt::format("area {}: {}", shown(area), error.what()));
 }
 
-void share_out(const std::vector<std::string>& only, std::vector<AreaGrant>& grants) {
+/// Leaves out the areas that have none of the names. One of those must not be where the client was to have rights, nor
+/// have the client already, or the user would think it narrower or wider than it is.
+void share_out(const std::string& client, const std::vector<std::string>& only, const std::set<std::size_t>& named,
+               std::vector<AreaGrant>& grants) {
     std::deque<Directory> directories;
     std::vector<client::AreaLists> lists;
     for (AreaGrant& grant : grants) {
@@ -31,11 +34,27 @@ void share_out(const std::vector<std::string>& only, std::vector<AreaGrant>& gra
     for (const std::string& name : only) {
         for (auto& [area, bare] : locate_all(lists, name)) grants[area].permit.only.push_back(std::move(bare));
     }
+    for (std::size_t place = 0; place < grants.size(); ++place) {
+        const AreaGrant& grant = grants[place];
+        if (!grant.permit.only.empty()) continue;
+        if (named.contains(place))
+            throw BadInput(
+                fmt::format("--only names nothing in {}, where the client was to have its rights", shown(grant.area)));
+        if (live::find_client(grant.state, client))
+            throw BadInput(
+                fmt::format("that client exists already in {}, where --only would give it nothing: issue another, and "
+                            "revoke this one",
+                            shown(grant.area)));
+    }
     std::erase_if(grants, [](const AreaGrant& grant) { return grant.permit.only.empty(); });
 }
 
-std::vector<AreaGrant> grants_of(const std::vector<LiveArea>& areas, std::span<const std::string> with_rights,
+std::vector<AreaGrant> grants_of(const std::vector<LiveArea>& areas, std::span<const std::string> words,
                                  const Permit& permit) {
+    const std::span with_rights = words.subspan(1);
+    // Otherwise a forgotten name would make a client that has those rights everywhere.
+    if (split_name(names_of_areas(areas), words.front() + ':').area)
+        throw BadInput(fmt::format("{} is an area: give the client's name first", shown(words.front())));
     const Permit reader{.only = permit.only};
     if (!with_rights.empty() && permit == reader)
         throw BadInput("areas after the client's name are where its rights hold: give a right, such as --command");
@@ -46,8 +65,10 @@ std::vector<AreaGrant> grants_of(const std::vector<LiveArea>& areas, std::span<c
             live::require_provisioned(grants.back().state);
         });
     }
-    for (const std::string& name : with_rights) grants[area_named(names_of_areas(areas), name)].permit = permit;
-    if (!permit.only.empty()) share_out(permit.only, grants);
+    std::set<std::size_t> named;
+    for (const std::string& name : with_rights) named.insert(area_named(names_of_areas(areas), name));
+    for (const std::size_t place : named) grants[place].permit = permit;
+    if (!permit.only.empty()) share_out(words.front(), permit.only, named, grants);
     return grants;
 }
 
@@ -79,7 +100,7 @@ live::Path gather(const LivePlantOptions& options, const std::string& name, cons
 ExitStatus issue_for_complex(const LivePlantOptions& complex, const Permit& permit, const PermitCheck& check) {
     const std::vector<std::string> words = complex.words();
     const std::string& name = words.front();
-    std::vector<AreaGrant> grants = grants_of(complex.areas(), std::span(words).subspan(1), permit);
+    std::vector<AreaGrant> grants = grants_of(complex.areas(), words, permit);
     SideBySide task{.work = [&](std::size_t area) {
         const AreaGrant& grant = grants[area];
         if (!live::find_client(grant.state, name)) live::issue_client(grant.state, name, grant.permit);

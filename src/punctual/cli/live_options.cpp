@@ -155,6 +155,7 @@ std::vector<LiveArea> LivePlantOptions::areas() const {
     std::vector<LiveArea> found;
     for (const Area& area : complex().value_or(Complex{}).areas) {
         LivePlantOptions own = *this;
+        own.area_ = area.name;
         own.choose_words(words());
         for (auto* folder : {&own.plant_, &own.state_, &own.access_, &own.usual_state_, &own.usual_access_}) {
             if (*folder) *folder = folder_of_area(**folder, area.name);

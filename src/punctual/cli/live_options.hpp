@@ -41,6 +41,8 @@ public:
     /// Each area of the complex, as if the command line had named that plant alone, with the same words.
     /// None for a plant.
     [[nodiscard]] std::vector<LiveArea> areas() const;
+    /// Empty unless these options are one of the `areas`.
+    [[nodiscard]] const std::string& area() const { return area_; }
     /// The complex's own state folder, if one is named.
     [[nodiscard]] std::optional<std::filesystem::path> named_state() const { return state_ ? state_ : usual_state_; }
 
@@ -51,6 +53,7 @@ private:
     [[nodiscard]] live::StateFolder find_state(std::string_view advice) const;
 
     std::optional<std::filesystem::path> plant_;
+    std::string area_;
     std::vector<std::string> words_;
     std::optional<std::filesystem::path> state_;
     std::optional<std::filesystem::path> access_;

@@ -98,7 +98,7 @@ public:
         if (!plant.history_kept()) plant.finish(10s);
         if (!plant.history_kept())
             fmt::print(stderr, "No gateway has confirmed this command's row, so history may lack it.\n");
-        print(words[0], status, result_.value());
+        print(plant_.area().empty() ? words[0] : full_name(plant_.area(), words[0]), status, result_.value());
         return result_->outcome == CommandOutcome::confirmed ? ExitStatus::ok : ExitStatus::broken;
     }
 

@@ -122,8 +122,9 @@ private:
         auto& [id, output, errors] = children_[area];
         for (std::string line; !(line = errors.take(errors.unsent.find('\n'))).empty();)
             host::log_line(fmt::format("{}: {}", task_.areas[area], line.substr(0, line.find('\n'))));
-        const bool waits = task_.output == SideBySide::Output::at_its_end || output.has_ended();
-        const std::string text = output.take(waits ? std::string::npos : output.unsent.rfind('\n'));
+        if (task_.output == SideBySide::Output::in_order && (area != next_in_order_ || !output.has_ended())) return;
+        next_in_order_ = area + 1;
+        const std::string text = output.take(output.has_ended() ? std::string::npos : output.unsent.rfind('\n'));
         if (text.empty()) return;
         task_.on_output ? task_.on_output(area, text) : fmt::print("{}", text);
         net::require_success(std::fflush(stdout) == 0, "cannot write the output");
@@ -140,6 +141,7 @@ private:
 
     const SideBySide& task_;
     std::vector<AreaProcess> children_;
+    std::size_t next_in_order_ = 0;
     sigset_t usual_mask_{};
     net::Descriptor signals_;
     std::vector<std::string> unwell_;

@@ -16,7 +16,7 @@ def connect_complex(access: str | os.PathLike[str] | None = None, *, role: Role 
     answers, and raises ConnectionError if none does in time. The others join whenever they answer.
     """
     site = ComplexClient(_native.connect_areas(_folder(access), role, list(areas)), role, _duration(timeout))
-    while len(lacking := site.lacking()) == len(site.areas):
+    while len(lacking := site._unanswered()) == len(site.areas):
         if time.monotonic() >= site._patient_until:
             site.close()
             raise ConnectionError("no area answers" + "".join(f"\n{area}: {why}" for area, why in lacking.items()))
@@ -39,11 +39,15 @@ class ComplexClient(Plant):
 
     def lacking(self) -> dict[str, str]:
         """The areas that have never answered, each with the reason. One that is lost later has its flows marked."""
-        return {session.area: why for session in self._sessions if (why := session.why_unanswered())}
+        self._await(self._sessions)
+        return self._unanswered()
 
     def unopened(self) -> list[str]:
         """The names that `subscribe` was given, and that wait for lists that have them."""
         return [name for session in self._sessions for name in session.unopened()]
+
+    def _unanswered(self) -> dict[str, str]:
+        return {session.area: why for session in self._sessions if (why := session.why_unanswered())}
 
     def _await(self, sessions: Iterable[_native.Session]) -> None:
         for session in sessions:
