@@ -6,7 +6,7 @@ Links broke after three failures, which such loss brings every few seconds. Rela
 
 **How it was measured.** A temporary build ran each site to 36 s, and then forked once for each setting, so that all settings had the same plan.
 Alarms began at 45 s and lasted 10 to 20 s. Each cell is the mean of one run on each site, in points. **A mean of four sites moves by about 1.5 by chance, and one of eight by 0.7.**
-The bound and the planner changed between the tables, so compare only within one. All layouts were also those tuned on, but for the last table.
+The bound and the planner changed between the tables, so compare only within one. The layouts are those tuned on, but in "On other layouts".
 
 ## A link's usual loss
 
@@ -86,12 +86,36 @@ Serving by rank cost the eight steady sites up to 1.6 points. So only messages i
 **What stands in the way.** A level takes 0.75 s to reach half of the sources, at a hop every one to four cycles. Meanwhile ranks that are not yet in excess lose 5,000 readings a second at relays.
 At 11 ms a reading, that spends the budgets of a fifth of the flows, which then arrive on time and unpromised for 22 s.
 
+Two ways to hurry it lost, on that site and two overloaded halls, where the share was 40.7. Shedding a flood before anything is lost gave 39.6. Telling a lower level in every acknowledgement gave 38.2.
+
+Whole Marrowind with 8 radios, for 20 s of `full-alarm` on seed 8, in one run each:
+
+| offered a second | promised and on time | on time | priority 0 | loops of 40 |
+|---|---|---|---|---|
+| 48,500 | 39,900 | 43,700 | 0.999 | 30 |
+| 95,500 | 28,700 | 41,400 | 0.892 | 9 |
+
+**Both aims are missed:** 45,000 a second, and 90% of the peak at twice the load. It keeps 72%, where 65% was measured before at 85,300 a second. The mesh still carries 95% as much on time, so the gap is in marks and budgets.
+
 ## Heartbeats in halls
 
 On `any` 4, proofs were a third of the bits at the gateways. Four in five had their own tag, since a slow flow's serial had not moved. They now merge, which is as safe as for a serial that has risen by one.
 With trying eight messages for a frame's last room in place of three, that took its share from 77.6 to 79.8. A sibling now takes three bytes, for four or five. That was not measured alone.
 
 Receipts still repeat their command's payload. On skids they are most of the bits that go up.
+
+## On other layouts
+
+Twelve layouts that had not been run: four lossy, three overloaded and five of `any`. One build played the old and the new rules for probes, for a full hop and for an overload's onset.
+
+| | share | on time | priority 0 | loops |
+|---|---|---|---|---|
+| old | 80.9 | 85.9 | 94.8 | 67 |
+| new | 82.6 | 87.5 | 96.5 | 73 |
+
+The gain in share is 1.7 ± 0.9. Five layouts lost, by up to 1.6. The five of `any` gained nothing as a group.
+
+A tester, a model, found the fault of the spare readings. Nobody else tried the rest.
 
 ## Tried in vain
 

@@ -22,6 +22,8 @@ A relay knew only a message's priority. So it could not favour a loop within a p
 - **What is shed is remembered,** and forgotten only as fast as the hop is idle. So the level of a full hop stands still.
 - **Lateness counts as lack of room.** While ranks that fit lose over 1.5%, the hop takes its capacity to be less, down to 60%.
 
+The shares of the capacity, and the order behind a backlog, have [changed since](mesh-even-loss.md).
+
 ## What each change gained
 
 Share / priority 0 / loops.
