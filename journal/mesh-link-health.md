@@ -16,6 +16,7 @@ In one of them, five whole plans were issued in 105 s and none started.
 | A relay is dead once two children have lost it, or after 5 s if it also lacks its part | Patches kept dead relays as parents of the children that had not reported, and sent them hundreds of tries. `yard` 1, with a twelfth of its slow devices dead: 0.942 to 0.955 |
 | A dead relay counts towards a whole plan with each device that had to leave it | A trunk's death otherwise waits five minutes. Its own gain was not measured |
 | A large plan that has stalled starts undelivered only after 60 s, not 12 | Such a start took Marrowind with two radios from 0.80 on time to 0.45 |
+| So does a small one that fewer than half hold, unless it is urgent | In one swarm seed, a plan that no device held replaced one that worked, and flows were stuck. Its gain over many seeds was not measured |
 
 ## Wrong guess
 

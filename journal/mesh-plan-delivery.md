@@ -54,6 +54,7 @@ In its final form, 5 of 24 seeds still have one silence of up to 1.5 s. The live
 - **That the pace limits a power dip.** Four times the pace changed nothing on three sites, and nor did asking a third as often. The asks were lost on their way up, and pieces overflowed the trunk.
 - **That a faster pace is nearly free.** A whole plan costs `hall` about one second of all its traffic, at any pace. Fast is right only if the plan gains something.
 - **That a gateway's own radios tell when the air is full.** With eight, the relays fill first.
+- **That only an alarm raises a gateway's traffic.** A new plan that gave it more devices did too, and held the standby plans back for minutes. The usual level is now learnt anew with each plan.
 - **Differences from the running part** were not built. A whole plan moves nearly every window, so there is little in common. That needs a planner that keeps what it can.
 - **An arithmetic coder** would give about 0.55 of the old size in place of 0.67, by an estimate from the fields. Frames' fixed costs make that a gain of about 15%.
 - **Loops' devices first** was not built. A whole plan starts only once nearly all hold it, and after a dip the relays must come first.

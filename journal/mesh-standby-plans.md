@@ -65,6 +65,9 @@ The switch itself costs an overloaded plant 10 to 15 s, and flows that it marks 
 On a large plant the gain is small. `works` 1 has 0.87 on time under its standby plan and 0.815 without, but only 8% of the dead cell's commands arrive: its valves are too many hops from the others for 60 ms.
 Marrowind has 0.915, and 0.90 of priority 0. So a death of 30 s in 120 leaves about 0.965 of each, and **no plan can do much better for valves that are so far away.**
 
+In Marrowind's `herd`, the standby plan carries 0.58 on time. Pricing each hop 5 and 16 times as high for hurried readings (`tree.haste_cost`) left the share at 0.53, so the choice of parents is not the limit.
+Dropping the thinning of parts changed nothing on four sites of about 770 devices (0.81 against 0.82 in the mean).
+
 ## A second way for priority 0
 
 Not built. Where cells overlap, the standby plan carries the valves within a second (`hall` 1: 0.96 to 1), so a second way could gain only that second.

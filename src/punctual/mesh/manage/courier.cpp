@@ -122,6 +122,9 @@ void Courier::list_deliveries(Instant now) {
         }
     }
     if (begun.empty()) bypasses_.clear();
+    // Another plan gives this gateway other devices, whose traffic is no alarm.
+    const Part* own = view_.deployment.find(view_.self);
+    if (own != nullptr && std::exchange(surge_edition_, own->edition()) != own->edition()) surge_ = {};
     // It may be cut off from the gateways that have taken its devices over, and would take them back.
     if (!view_.is_ready(view_.self)) return;
     const auto list = [&](const Region& region, Need need) {

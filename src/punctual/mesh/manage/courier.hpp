@@ -90,6 +90,7 @@ private:
     Random random_;
     FadingRate traffic_;  ///< How many radios' time it takes.
     Surge surge_;
+    Edition surge_edition_ = 0;
     std::map<Address, Branch> branches_;
     /// The neighbour through which a device was last tried in place of its parent. Those behind it go that way too.
     std::map<Address, Address> bypasses_;
