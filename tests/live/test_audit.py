@@ -54,7 +54,7 @@ class Audit(ServingTest):
         self.assertEqual({line["flow"] for line in eventually(lambda: self.readings(*ann))}, {"PT-1.PV"})
         self.assertIn("confirmed", self.punctual("send", *ann, "PV-1.OUT", "1"))
         self.assertEqual({row["flow"] for row in self.attempt("history", *ann)}, {"PT-1.PV", "PV-1.OUT"})
-        self.assertIn("may not read", self.punctual("history", *ann, "--kind", "audit", status=1))
+        self.assertIn("may not read", self.punctual("history", *ann, "--kind", "audit", status=2))
         (self.plant / "flows.csv").write_text(LOOPS.replace("PIC-1,100", "PIC-2,50"))
         self.punctual("apply", self.plant)
         self.assertIn("may use only PIC-1", self.punctual("send", *ann, "PV-1.OUT", "1", status=2))

@@ -1,61 +1,82 @@
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <future>
 
 #include "punctual/cli/command.hpp"
-#include "punctual/cli/history_table.hpp"
+#include "punctual/cli/history_source.hpp"
 #include "punctual/cli/live_options.hpp"
-#include "punctual/cli/time_text.hpp"
-#include "punctual/client/controller_client.hpp"
+#include "punctual/client/area_lists.hpp"
 #include "punctual/client/flow_choice.hpp"
-#include "punctual/core/lineage.hpp"
 #include "punctual/plant/plant.hpp"
-#include "punctual/plant/words.hpp"
-#include "punctual/wire/audit_rows.hpp"
 
 namespace punctual::cli {
 namespace {
 
-constexpr std::size_t rows_at_a_time = 100'000;
-// About 300 MB. Changes of status are put in order of time, so they are all held at once.
-constexpr std::size_t most_changes = 1'000'000;
+using HistorySources = std::vector<std::unique_ptr<HistorySource>>;
 
-UtcTime time_option(const std::string& option, const std::optional<std::string>& text, UtcTime now, UtcTime otherwise) {
-    if (!text) return otherwise;
-    if (const auto time = parse_time(*text, now)) return *time;
-    throw BadInput(fmt::format(
-        "{}: {} is neither a UTC time such as 2027-01-05T11:25, which may end in an offset such as +01:00, nor an age "
-        "such as 90s, 10m, 2h or 3d",
-        option, shown(*text)));
-}
-
-History read_page(net::Loop& loop, ControlPort& plant, const HistoryQuery& query) {
-    std::optional<History> answer;
-    plant.history(query, [&](History history) { answer = std::move(history); });
-    loop.run_until([&] { return answer.has_value(); }, 24h);
-    return std::move(answer).value();
-}
-
-/// Visits every row, and gives the first reason why some may be missing.
-std::string read_all(net::Loop& loop, ControlPort& plant, HistoryQuery query,
-                     const std::function<void(const HistoryRow&)>& visit) {
-    std::string incomplete;
-    for (bool more = true; more;) {
-        const History answer = read_page(loop, plant, query);
-        std::ranges::for_each(answer.rows, visit);
-        if (incomplete.empty()) incomplete = answer.incomplete;
-        more = answer.more && !answer.rows.empty();
-        if (more) query.from_serial = answer.rows.back().serial + 1;
+/// Gives each area its names, and leaves out those that have none. An area that does not answer may have any bare name.
+/// So it stays in an export, to be called incomplete, and a follower must be told the area.
+void share_out(const std::vector<std::string>& names, HistorySources& sources, bool follows) {
+    std::vector<client::AreaLists> lists;
+    for (const auto& source : sources) lists.push_back({source->area(), &source->directory()});
+    const auto knows = [](const Directory& directory, std::string_view name) {
+        return client::FlowChoice::knows(directory, name, client::FlowChoice::Removed::too);
+    };
+    std::map<const HistorySource*, std::vector<std::string>> shares;
+    std::vector<std::string_view> areas;
+    for (const client::AreaLists& area : lists) areas.push_back(area.name);
+    for (const std::string& name : names) {
+        try {
+            const auto [area, bare] = client::locate(lists, name, knows);
+            shares[sources[area].get()].push_back(bare);
+        } catch (const client::AreasLacking&) {
+            if (follows) throw;
+        }
+        for (const auto& source : sources) {
+            if (!follows && source->directory().version == 0 && !split_name(areas, name).area)
+                shares[source.get()].push_back(name);
+        }
     }
-    return incomplete;
+    std::erase_if(sources, [&](const auto& source) { return !shares.contains(source.get()); });
+    for (const auto& source : sources) {
+        const std::vector<std::string>& own = shares.at(source.get());
+        if (std::ranges::count(own, "") == 0) source->choose(own);
+    }
 }
 
-/// A change's serial is its date, unless the clocks had been set back behind earlier changes. It then shows which date
-/// the change came after. Otherwise this is UtcTime::min().
-UtcTime date_passed_by(const HistoryRow& change) {
-    if (change.kind != RowKind::status && change.kind != RowKind::gateway) return UtcTime::min();
-    const UtcTime date{Duration(std::min(change.serial, Serial{codec::max_ticks}))};
-    return date - 1s > change.at ? date : UtcTime::min();
+/// Gives each source a thread, and writes their rows. Returns whether they were all complete.
+bool write_all(const HistorySources& sources, const HistoryLayout& layout, HistoryCursors cursors) {
+    net::Loop loop;
+    if (layout.has_cursor) loop.stop_on_signals();
+    std::vector<std::string> areas;
+    for (const auto& source : sources) {
+        areas.push_back(source->area());
+        cursors.try_emplace(source->area(), source->start());
+    }
+    HistoryWriter writer(loop, layout, areas, cursors);
+    std::vector<std::future<void>> readers;
+    const auto stop_readers = [&](void* /*nothing*/) {
+        for (const auto& source : sources) source->stop();
+        writer.close();
+    };
+    const std::unique_ptr<void, decltype(stop_readers)> at_exit(&readers, stop_readers);
+    for (std::size_t area = 0; area < sources.size(); ++area) {
+        readers.push_back(std::async(std::launch::async, [&, area] {
+            std::exception_ptr error;
+            try {
+                sources[area]->read(layout, cursors.at(areas[area]),
+                                    std::bind_front(&HistoryWriter::add, &writer, area));
+            } catch (const std::exception&) {
+                error = std::current_exception();
+            }
+            writer.end(area, error);
+        }));
+    }
+    while (!loop.run_until([&] { return writer.has_ended(); }, 24h) && !loop.stopped()) {
+    }
+    return writer.was_complete();
 }
 
 class HistoryCommand final : public Command {
@@ -63,134 +84,103 @@ public:
     void declare(Arguments& arguments) override {
         plant_.declare(arguments, "NAME", "Flows, loops or devices, removed ones too. Default: every flow");
         plant_.declare_access(arguments);
-        arguments.add("--from", from_, "A UTC time such as 2027-01-05T11:25, or an age such as 10m").called("TIME");
-        arguments.add("--to", to_, "Likewise; not included").called("TIME");
-        arguments.add("--kind", kind_, "Default: a sensor's readings, and a valve's commands and fail-safe actions")
+        arguments.add("--from", wanted_.from, "A UTC time such as 2027-01-05T11:25, or an age such as 10m")
+            .called("TIME");
+        arguments.add("--to", wanted_.to, "Likewise; not included").called("TIME");
+        arguments
+            .add("--kind", wanted_.kind, "Default: a sensor's readings, and a valve's commands and fail-safe actions")
             .one_of({"readings", "receipts", "commands", "fail-safes", "status", "gateways", "audit"});
         arguments.flag("--json", json_, "Print a JSON object on each line, not CSV");
+        arguments.flag("--follow", wanted_.follows, "Go on with new rows until Ctrl-C. Some rows then have a cursor");
+        arguments.add("--after", after_, "Follow on from the row with this cursor, whatever --from says")
+            .called("CURSOR");
+        arguments.add("--append", appended_, "Follow into this file, on from its last cursor").called("FILE");
         arguments.footer(
             "Example, for every mark of the night in order of time: punctual history --kind status --from 12h\n"
             "Exit status 1 means that the answer may be incomplete; standard error says why.");
     }
 
     ExitStatus run() override {
-        HistoryQuery query = query_at(net::utc_now());
-        if (query.from > query.to) throw BadInput("--from is later than --to");
-        net::Loop loop;
-        client::ControllerClient plant(loop, plant_.access(LivePlantOptions::Use::reading),
-                                       {.role = ControllerRole::observer});
-        plant.connect();
-        query = query_at(plant.history_date());
-        const std::vector<FlowEntry> flows = chosen_in(plant.directory());
-        const auto commanded =
-            std::ranges::find(flows, RowKind::command, std::bind_front(&HistoryCommand::kind_of, this));
-        const HistoryTable table(plant.directory(), kind_of(commanded != flows.end() ? *commanded : flows.front()),
-                                 json_);
-
-        std::multimap<UtcTime, std::pair<HistoryRow, const FlowEntry*>> changes;
-        std::string incomplete;
-        for (const FlowEntry& flow : flows) {
-            query.flow = flow.spec.id;
-            query.kind = kind_of(flow);
-            UtcTime reached = UtcTime::min();
-            const std::string doubt = read_all(loop, plant, query, [&](const HistoryRow& row) {
-                if (query.kind == RowKind::arrival || query.kind == RowKind::command) return table.print(flow, row);
-                if (changes.size() == most_changes)
-                    throw BadInput(fmt::format("there are over {} such rows: ask for less", most_changes));
-                reached = std::max(reached, date_passed_by(row));
-                changes.emplace(std::max(row.at, reached), std::pair(row, &flow));
-            });
-            if (incomplete.empty()) incomplete = doubt;
+        wanted_.follows |= after_ || appended_;
+        check_options();
+        HistoryCursors cursors;
+        if (after_) {
+            const auto parsed = parse_cursors(*after_);
+            if (!parsed) throw BadInput("--after: that is no cursor of `history --follow`, or not all of one");
+            cursors = *parsed;
         }
-        for (const auto& [place, change] : changes) table.print(*change.second, change.first);
-        if (incomplete.empty()) incomplete = unplaced_rows(loop, plant, query, flows);
-        if (incomplete.empty()) return ExitStatus::ok;
-        fmt::print(stderr, "This may be incomplete: {}\n", incomplete);
-        return ExitStatus::broken;
+        const HistorySources sources = connect();
+        const HistoryLayout layout{widest_kind(sources), json_, !sources.front()->area().empty(), wanted_.follows};
+
+        std::optional<FollowedFile> appended;
+        if (appended_) {
+            appended.emplace(*appended_, layout);
+            if (!appended->cursors.empty()) cursors = appended->cursors;
+            net::require_success(dup2(appended->file.number(), STDOUT_FILENO) >= 0, appended_->string());
+        }
+        if (!cursors.empty() && cursors.contains("") == layout.has_area)
+            throw BadInput(fmt::format("the cursor is of {}", layout.has_area ? "a plant, but this is a complex"
+                                                                              : "a complex, but this is a plant"));
+        if (!appended || appended->is_empty) write_out(layout.heading());
+        return write_all(sources, layout, cursors) ? ExitStatus::ok : ExitStatus::broken;
     }
 
 private:
-    /// An age counts back from `now`.
-    [[nodiscard]] HistoryQuery query_at(UtcTime now) const {
-        return {.from = time_option("--from", from_, now, UtcTime::min()),
-                .to = time_option("--to", to_, now, UtcTime::max()),
-                .limit = rows_at_a_time,
-                .with_fail_safes = !kind_};
-    }
-
-    [[nodiscard]] bool has_kind(const FlowEntry& flow) const {
-        return !kind_ || kind_ == "status" || (kind_ == "readings") == (flow.spec.direction == Direction::up);
-    }
-
-    /// Releases up to 0.3.0 did not note a removed flow's loop. If a loop was asked for, this names such flows that
-    /// have rows of that time, and are not among those `printed`.
-    [[nodiscard]] std::string unplaced_rows(net::Loop& loop, ControlPort& plant, HistoryQuery query,
-                                            const std::vector<FlowEntry>& printed) const {
-        const Directory all = with_removed(plant.directory());
-        if (kind_ == "gateways" ||
-            !client::FlowChoice(plant.directory(), plant_.words(), client::FlowChoice::Removed::too).has_loops())
-            return {};
-        std::vector<std::string> names;
-        for (const FlowEntry& flow : std::span(all.flows).last(all.past.flows.size())) {
-            const bool loop_is_known = std::ranges::count(all.last_rows, flow.spec.id, &LastRow::flow) > 0;
-            if (loop_is_known || !has_kind(flow) || std::ranges::count(printed, flow) > 0) continue;
-            query.flow = flow.spec.id;
-            query.kind = kind_of(flow);
-            query.limit = 1;
-            if (!read_page(loop, plant, query).rows.empty()) names.push_back(flow.name);
-        }
-        if (names.empty()) return {};
-        return fmt::format(
-            "an earlier release removed {} and did not note from which loop. Name them too to get their rows",
-            fmt::join(names, ", "));
-    }
-
-    /// Those that have rows of the kind that was asked for: at least one.
-    [[nodiscard]] std::vector<FlowEntry> chosen_in(const Directory& directory) const {
-        if (kind_ == "gateways") return gateways_in(directory);
-        if (kind_ == "audit" && !plant_.words().empty())
+    void check_options() const {
+        if (const HistoryScan scan = wanted_.scan_at(net::utc_now()); scan.from > scan.to)
+            throw BadInput("--from is later than --to");
+        if (wanted_.kind != "audit") return;
+        if (wanted_.follows) throw BadInput("the audit trail can't be followed: gateways log it as it happens");
+        const auto names_area = [](const std::string& name) { return name.ends_with(':'); };
+        if (!std::ranges::all_of(plant_.words(), names_area))
             throw BadInput("the audit trail is the whole plant's: give no name");
-        if (kind_ == "audit") return {{.spec = {.id = wire::audit_flow}}};
-        const client::FlowChoice choice(directory, plant_.words(), client::FlowChoice::Removed::too);
-        std::vector<FlowEntry> flows;
-        std::ranges::copy_if(with_removed(directory).flows, std::back_inserter(flows),
-                             [&](const FlowEntry& flow) { return choice.has(flow) && has_kind(flow); });
-        if (flows.empty()) throw BadInput(fmt::format("nothing that is named has {}", kind_.value_or("a flow")));
-        return flows;
     }
 
-    /// History keeps a gateway's rows under its address, as if that were a flow's number.
-    [[nodiscard]] std::vector<FlowEntry> gateways_in(Directory directory) const {
-        for (const Departure& gone : directory.past.departures) {
-            const auto listed = std::ranges::find(directory.devices, gone.address, &DeviceEntry::address);
-            if (listed == directory.devices.end()) {
-                directory.devices.push_back({gone.name, gone.address, Role::gateway});
-            } else {
-                listed->role = Role::gateway;
+    [[nodiscard]] HistorySources connect() const {
+        constexpr auto use = LivePlantOptions::Use::reading;
+        const std::vector<LiveArea> areas = plant_.areas();
+        HistorySources sources;
+        if (areas.empty()) sources.push_back(std::make_unique<HistorySource>("", plant_.access(use), wanted_));
+        for (const auto& [name, access] : access_for(areas, plant_.words(), use))
+            sources.push_back(std::make_unique<HistorySource>(name, access, wanted_));
+        std::vector<std::future<void>> connecting;
+        for (const auto& source : sources)
+            connecting.push_back(std::async(std::launch::async, [&source] { source->connect(); }));
+        for (auto& each : connecting) each.get();
+        if (areas.empty()) {
+            sources.front()->choose(plant_.words());
+        } else if (!plant_.words().empty()) {
+            share_out(plant_.words(), sources, wanted_.follows);
+        }
+        for (const auto& source : sources) source->check_rights();
+        return sources;
+    }
+
+    /// Throws BadInput if the lists show that there can be no row.
+    [[nodiscard]] RowKind widest_kind(const HistorySources& sources) const {
+        bool may_have_rows = false;
+        // A valve may be added later, and a file that is appended to must keep its columns.
+        bool may_have_valves = wanted_.follows;
+        for (const auto& source : sources) {
+            if (source->directory().version == 0) {
+                may_have_rows = may_have_valves = true;
+                continue;
+            }
+            for (const FlowEntry& flow : source->chosen()) {
+                may_have_rows = true;
+                may_have_valves |= flow.spec.direction == Direction::down;
             }
         }
-        const client::FlowChoice choice(directory, plant_.words());
-        std::vector<FlowEntry> gateways;
-        for (const DeviceEntry& device : directory.devices) {
-            if (device.role == Role::gateway && choice.has(device))
-                gateways.push_back({.name = device.name, .spec = {.id = FlowId{number(device.address)}}});
-        }
-        if (gateways.empty()) throw BadInput("nothing that is named is a gateway");
-        return gateways;
-    }
-
-    [[nodiscard]] RowKind kind_of(const FlowEntry& flow) const {
-        if (kind_ == "gateways") return RowKind::gateway;
-        if (kind_ == "status") return RowKind::status;
-        if (kind_ == "audit") return RowKind::audit;
-        if (kind_ == "fail-safes") return RowKind::fail_safe;
-        return flow.spec.direction == Direction::down && kind_ != "receipts" ? RowKind::command : RowKind::arrival;
+        if (!may_have_rows && wanted_.kind == "gateways") throw BadInput("nothing that is named is a gateway");
+        if (!may_have_rows)
+            throw BadInput(fmt::format("nothing that is named has {}", wanted_.kind.value_or("a flow")));
+        return wanted_.kind_for(may_have_valves ? Direction::down : Direction::up);
     }
 
     LivePlantOptions plant_;
-    std::optional<std::string> from_;
-    std::optional<std::string> to_;
-    std::optional<std::string> kind_;
+    HistoryWanted wanted_;
+    std::optional<std::string> after_;
+    std::optional<std::filesystem::path> appended_;
     bool json_ = false;
 };
 

@@ -275,6 +275,10 @@ void ControllerClient::history(const HistoryQuery& query, std::function<void(His
     parts_->call([&] { parts_->controller.history(query, std::move(done)); });
 }
 
+void ControllerClient::scan_history(const HistoryScan& scan, const std::function<void(HistoryPage)>& take) {
+    parts_->call([&] { parts_->controller.scan_history(scan, take); });
+}
+
 void ControllerClient::propose(const Directory& directory) {
     parts_->require(Right::configure);
     Directory revised = directory;

@@ -65,6 +65,8 @@ public:
     [[nodiscard]] FlowId flow(std::string_view name) const { return spec(name).id; }
     /// The gateways' time of day, by which history is dated. It is this machine's until one has given it.
     [[nodiscard]] UtcTime history_date();
+    /// See `Controller::scan_history`. A page takes milliseconds to make, so don't scan with a client that runs loops.
+    void scan_history(const HistoryScan& scan, const std::function<void(HistoryPage)>& take);
     /// See `Controller::history_from`.
     [[nodiscard]] UtcTime history_from(Instant since);
     /// Sends a command that is issued now.

@@ -206,6 +206,12 @@ void Controller::history(const HistoryQuery& query, std::function<void(History)>
     logic_->history.start(now(), query, std::move(done));
 }
 
+void Controller::scan_history(HistoryScan scan, std::function<void(HistoryPage)> take) {
+    logic_->feed.emplace(logic_->around.gateways, logic_->directory, logic_->last_scan_id, std::move(scan),
+                         std::move(take));
+    logic_->feed->poll(now());
+}
+
 void Controller::propose(const Directory& directory) { logic_->propose(directory); }
 
 }  // namespace punctual

@@ -88,6 +88,8 @@ public:
     [[nodiscard]] std::string refusal() const;
     /// The date that a row would get now.
     [[nodiscard]] UtcTime history_date();
+    /// Calls `take` with each page, until one `is_last`. A new scan replaces the one before.
+    void scan_history(HistoryScan scan, std::function<void(HistoryPage)> take);
     /// A query from this date on has the rows from `since` on, and with any row all later ones, though the gateways'
     /// clocks have been set back.
     [[nodiscard]] UtcTime history_from(Instant since);

@@ -311,6 +311,10 @@ void Controller::Logic::handle(GatewayLink& from, const wire::HistoryReply& repl
     history.on_reply(around.now, from.gateway, reply);
 }
 
+void Controller::Logic::handle(GatewayLink& from, const wire::ScanReply& reply) {
+    if (feed) feed->on_reply(around.now, from, reply);
+}
+
 void Controller::Logic::handle(GatewayLink& /*from*/, const wire::StillSearching& searching) {
     history.wait_longer(around.now, searching.request);
 }
@@ -478,6 +482,7 @@ void Controller::Logic::beat() {
     // It may have missed checkpoints, or bring another controller.
     if (has_come) flows.save_all();
     history.poll(around.now);
+    if (feed) feed->poll(around.now);
     disk_evidence_.beat();
     if (const auto other = around.gateways.other_lists(around.now)) put_in_force(*other);
     send_proposal();
@@ -672,6 +677,7 @@ void Controller::Logic::tell() {
     // If a listener throws, the next call goes on from there.
     const std::unique_ptr<bool, void (*)(bool*)> done(&telling_, [](bool* telling) { *telling = false; });
     for (auto& call : history.take_finished()) answers_.push_back(std::move(call));
+    if (feed) std::ranges::move(feed->take_calls(), std::back_inserter(answers_));
     while (!answers_.empty()) {
         const std::function<void()> call = std::move(answers_.front());
         answers_.pop_front();

@@ -7,6 +7,7 @@
 #include "punctual/controller/flow_table.hpp"
 #include "punctual/controller/history/disk_evidence.hpp"
 #include "punctual/controller/history/gateway_rows.hpp"
+#include "punctual/controller/history/history_feed.hpp"
 #include "punctual/controller/history/history_reader.hpp"
 #include "punctual/controller/history/last_words.hpp"
 #include "punctual/controller/standby/checkpoint_reader.hpp"
@@ -46,6 +47,8 @@ public:
     control::FlowTable flows;
     control::CheckpointWriter checkpoints{around, flows};
     control::HistoryReader history;
+    std::optional<control::HistoryFeed> feed;
+    std::uint64_t last_scan_id = 0;
     std::vector<ControlListener*> listeners;
     std::uint64_t commands = 0;
     std::uint64_t refusals = 0;
@@ -68,6 +71,7 @@ private:
     void handle(control::GatewayLink& from, const wire::NotesKept& kept);
     void handle(control::GatewayLink& from, const wire::HistoryReply& reply);
     void handle(control::GatewayLink& from, const wire::StillSearching& searching);
+    void handle(control::GatewayLink& from, const wire::ScanReply& reply);
     void handle(control::GatewayLink& from, const wire::LinkPage& page);
     void handle(control::GatewayLink& from, wire::LastArrivals known);
     void handle(control::GatewayLink& from, const wire::DirectoryUpdate& update);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -31,6 +32,40 @@ struct History {
     std::vector<HistoryRow> rows;  ///< Once each, in order.
     bool more = false;             ///< The limit was reached: ask again from the last serial plus one.
     std::string incomplete;        ///< Why acknowledged rows may be missing. Empty if none is.
+};
+
+/// How far a scan that follows has come: it has given out those batches' rows from before `until`.
+/// It holds for any gateway and any client of the plant, whatever has been restarted since.
+struct HistoryCursor {
+    UtcTime from = UtcTime::min();  ///< The scan's own.
+    UtcTime until = UtcTime::min();
+    Holdings batches;
+    Holdings
+        ahead;  ///< Those of them that it has given out whole, since the gateways' clocks have gone back behind them.
+
+    [[nodiscard]] bool has_passed(const BatchId& batch, UtcTime row) const {
+        return (row < until && batches.contains(batch)) || ahead.contains(batch);
+    }
+};
+
+/// Asks for the rows of many flows in one pass over the disks. They are the rows of a `HistoryQuery` for each flow, in
+/// order of time, but for any that are stored after the scan has passed their time. A fail-safe action's serial is its
+/// id.
+struct HistoryScan {
+    std::optional<NumberSet> flows;  ///< Their numbers. Nothing stands for all.
+    std::optional<RowKind> kind;     ///< Nothing stands for readings, commands and fail-safe actions.
+    UtcTime from = UtcTime::min();
+    UtcTime to = UtcTime::max();
+    bool follows = false;  ///< It goes on with new rows, each about 3 s after its time, until `to`.
+    std::optional<HistoryCursor>
+        after;  ///< Of a page of an earlier scan that followed. Its `from` replaces this one's.
+};
+
+struct HistoryPage {
+    std::vector<HistoryRow> rows;
+    HistoryCursor cursor;    ///< Just after these rows.
+    std::string incomplete;  ///< Why acknowledged rows may be missing here. A follower still gets those that turn up.
+    bool is_last = false;
 };
 
 }  // namespace punctual

@@ -32,7 +32,7 @@ bool AccessControl::admit(Instant now, Client& client, wire::ToGateway& message)
         } else if constexpr (is_one_of<Message, Hello, Command, HistoryRequest>) {
             return vet(now, client, said);
         } else if constexpr (is_one_of<Message, CheckpointsWanted, StatusesWanted, LinksWanted, LastArrivalsWanted,
-                                       OwnRefusal>) {
+                                       OwnRefusal, ScanRequest>) {
             return require(now, client, client.peer.may_read, "read");
         } else if constexpr (is_one_of<Message, DirectoryUpdate>) {
             return require(now, client, permit.may_configure && !client.scope.is_limited(), "change the plant");

@@ -482,6 +482,11 @@ std::optional<BatchLog::Extent> BatchLog::last_below(std::optional<LogPosition> 
     return segment == nullptr ? std::nullopt : std::optional(extent_of(*segment));
 }
 
+const Segment* BatchLog::segment_from(LogPosition position) const {
+    if (const Segment* closed = index_.first_ending_after(position)) return closed;
+    return open_.to > std::max(open_.from, position) ? &open_ : nullptr;
+}
+
 std::vector<BatchLog::Extent> BatchLog::overlapping(wire::TimeSpan span) const {
     span = widened(span);
     std::vector<Extent> extents;

@@ -76,6 +76,10 @@ public:
     [[nodiscard]] std::vector<Extent> overlapping(wire::TimeSpan span) const;
     /// The last segment that starts below this position, or the last of all.
     [[nodiscard]] std::optional<Extent> last_below(std::optional<LogPosition> position) const;
+    /// The segment with the entry at this position, or else the next. It may be the open one. Null at the log's end.
+    [[nodiscard]] const Segment* segment_from(LogPosition position) const;
+    /// Segments are listed by their rows' earliest times, so one that holds part of `span` overlaps this.
+    [[nodiscard]] wire::TimeSpan widened(wire::TimeSpan span) const;
 
     void on_written(Instant now, const std::optional<std::string>& error) override;
     void on_read(Instant now, const std::vector<StoreEntry>& entries) override;
@@ -159,8 +163,6 @@ private:
     void start_read();
     void recall_readable(const Segment& listed, const std::vector<wire::Batch>& readable, std::uint64_t bytes);
     void forget_unreadable(const Segment& listed, const std::vector<wire::Batch>& readable, std::uint64_t bytes);
-    /// Segments are listed by their rows' earliest times, so one that holds part of `span` overlaps this.
-    [[nodiscard]] wire::TimeSpan widened(wire::TimeSpan span) const;
 
     Store& store_;
     std::uint64_t most_bytes_;

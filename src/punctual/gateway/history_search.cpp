@@ -126,7 +126,7 @@ void HistorySearch::take(const BatchLog::Extent& extent, const std::vector<wire:
         });
     }
     if (tells_of_loss) {
-        reply_.loss = "a controller could store no rows for so long that it dropped some of this time";
+        reply_.loss = wire::dropped_rows_loss;
     } else {
         survey_[extent.from] = {extent.to, range};
     }

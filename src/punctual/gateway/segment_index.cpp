@@ -42,6 +42,12 @@ const Segment* SegmentIndex::last_below(LogPosition position) const {
     return place == by_position_.begin() ? nullptr : std::prev(place)->second;
 }
 
+const Segment* SegmentIndex::first_ending_after(LogPosition position) const {
+    if (const Segment* around = last_below(position); around != nullptr && around->to > position) return around;
+    const auto place = by_position_.lower_bound(position);
+    return place == by_position_.end() ? nullptr : place->second;
+}
+
 const Segment* SegmentIndex::newest_with(const Holdings& wanted, UtcTime no_later) const {
     auto place = segments_.upper_bound({no_later, std::numeric_limits<LogPosition>::max()});
     while (place != segments_.begin()) {

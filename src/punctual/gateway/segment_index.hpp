@@ -58,6 +58,7 @@ public:
     [[nodiscard]] const Segment* starting_at(LogPosition position) const;
     /// The last that starts below this position.
     [[nodiscard]] const Segment* last_below(LogPosition position) const;
+    [[nodiscard]] const Segment* first_ending_after(LogPosition position) const;
     [[nodiscard]] const Segment* newest_with(const Holdings& wanted, UtcTime no_later) const;
     [[nodiscard]] std::vector<const Segment*> overlapping(const wire::TimeSpan& span) const;
     [[nodiscard]] Holdings holdings() const;

@@ -15,6 +15,7 @@
 #include "punctual/gateway/fail_safe_keeper.hpp"
 #include "punctual/gateway/flow_notes.hpp"
 #include "punctual/gateway/grant_book.hpp"
+#include "punctual/gateway/history_scanner.hpp"
 #include "punctual/gateway/kinship.hpp"
 #include "punctual/gateway/lists_exchange.hpp"
 #include "punctual/gateway/mesh_peers.hpp"
@@ -87,6 +88,7 @@ struct WiredSide::Parts {
     ArrivalMemory last_arrivals;
     Repair repair;
     Clients clients;
+    HistoryScanner scanner{log, stores, clock, clients, to_clients};
     CarriedCommands carried;
     FailSafeKeeper fail_safes{{config, clock, replicator, last_arrivals, clients, to_clients, ports.mesh}};
     OwnerBook owners{[this](LinkId link, const wire::Owners& news) { to_clients.send(link, news); }};

@@ -142,6 +142,7 @@ void WiredSide::Parts::tick(Instant now) {
         for (const auto& request : client.history->requests())
             to_clients.send(client.link, wire::StillSearching{request.request});
     }
+    scanner.tick(now);
     const bool serve = serving.update(now, not_ready.empty(), clients.controllers(now), ring, ports.mesh);
     if (std::exchange(counters.serving, serve) != serve) ports.mesh.set_serving(now, serve);
     ports.mesh.set_wired_time(replicator.wired_time(now));
@@ -426,12 +427,15 @@ void WiredSide::resume(Instant now, bool serving, PlantClock::Reckoning plant_ti
     parts_->ports.mesh.set_serving(now, true);
 }
 
-void WiredSide::on_wakeup(Instant now) { parts_->advance(now); }
+void WiredSide::on_wakeup(Instant now) {
+    parts_->scanner.on_wakeup(now);
+    parts_->advance(now);
+}
 
 Instant WiredSide::next_wakeup() const {
     const Parts& parts = *parts_;
     return std::min({parts.tick_at, parts.replicator.next_wakeup(), parts.repair.next_wakeup(),
-                     parts.clients.next_wakeup(), parts.owners.next_wakeup()});
+                     parts.clients.next_wakeup(), parts.owners.next_wakeup(), parts.scanner.next_wakeup()});
 }
 
 const GatewayCounters& WiredSide::counters() const { return parts_->counters; }

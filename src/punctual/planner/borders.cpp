@@ -27,7 +27,7 @@ std::vector<Caution> border_cautions(const Site& site, const std::vector<Border>
         const std::string& name = site.areas()[i].name;
         cautions.push_back({"busy_border",
                             {name},
-                            fmt::format("{:.0f}% of the links of area {} cross its border, and areas plan their slots "
+                            fmt::format("{:.1f}% of the links of {} cross its border, and areas plan their slots "
                                         "blind to each other; see what that costs with `punctual sim`",
                                         100 * borders[i].share(), name)});
     }

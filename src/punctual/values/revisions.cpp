@@ -129,33 +129,43 @@ PastFormats::PastFormats(const Directory& directory, FlowId flow) : flow_(flow) 
     }
 }
 
-StoredValues PastFormats::unpack_as(const std::vector<Variable>& variables, const Payload& payload) const {
-    const PayloadFormat format({.id = flow_, .payload_bytes = static_cast<std::uint8_t>(payload.size())},
-                               {flow_, variables});
-    return {format, format.unpack(payload)};
+Values PastFormat::unpack(Payload payload) const {
+    if (limits) payload.label.limits = limits;
+    Values values = is_known ? format.unpack(payload) : Values{};
+    if (!doubt.empty()) values.fault = doubt;
+    return values;
+}
+
+PayloadFormat PastFormats::format_with(const std::vector<Variable>& variables, std::size_t bytes) const {
+    return PayloadFormat({.id = flow_, .payload_bytes = static_cast<std::uint8_t>(bytes)}, {flow_, variables});
 }
 
 StoredValues PastFormats::unpack(const Payload& payload) const {
-    if (payload.label.meaning == Meaning::unstated) return unpack_unlabelled(payload);
-    const auto found = meanings_.find(payload.label.meaning);
-    if (found == meanings_.end())
-        return {.values = {.fault = "it was packed for values that the plant's lists do not know"},
-                .is_certain = false};
-    return unpack_as(found->second, payload);
+    const PastFormat past = format_of(payload);
+    return {past.format, past.unpack(payload), past.doubt.empty()};
 }
 
-StoredValues PastFormats::unpack_unlabelled(Payload payload) const {
+PastFormat PastFormats::format_of(const Payload& payload) const {
+    if (payload.label.meaning == Meaning::unstated) return unlabelled_format(payload.size());
+    const auto found = meanings_.find(payload.label.meaning);
+    if (found == meanings_.end())
+        return {.is_known = false, .doubt = "it was packed for values that the plant's lists do not know"};
+    return {format_with(found->second, payload.size())};
+}
+
+PastFormat PastFormats::unlabelled_format(std::size_t bytes) const {
     std::vector<FormatRevision> possible = unlabelled_;
-    std::erase_if(possible, [&](const FormatRevision& each) { return each.payload_bytes != payload.size(); });
+    std::erase_if(possible, [&](const FormatRevision& each) { return each.payload_bytes != bytes; });
     // Releases that kept no revisions knew only floats.
     std::vector<Variable> variables = possible.empty() ? Instrument{}.variables : possible.back().variables;
-    if (unlabelled_.empty() || unlabelled_.back().variables == variables) payload.label.limits = unlabelled_range_;
+    std::optional<ValueRange> limits;
+    if (unlabelled_.empty() || unlabelled_.back().variables == variables) limits = unlabelled_range_;
     // A blank contradicts no units.
     for (const FormatRevision& each : possible) {
         if (fills_in(each.variables, variables)) variables = each.variables;
     }
     const auto agrees = [&](const FormatRevision& each) { return fills_in(variables, each.variables); };
-    if (std::ranges::all_of(possible, agrees)) return unpack_as(variables, payload);
+    if (std::ranges::all_of(possible, agrees)) return {.format = format_with(variables, bytes), .limits = limits};
 
     std::vector<std::string> rows;
     for (const FormatRevision& each : possible) {
@@ -164,11 +174,10 @@ StoredValues PastFormats::unpack_unlabelled(Payload payload) const {
             if (each.variables[i].units != variables[i].units) variables[i].units.clear();
         }
     }
-    StoredValues stored = unpack_as(variables, payload);
-    stored.values.fault =
-        fmt::format("an earlier release stored it without saying whether it is {}", fmt::join(rows, " or "));
-    stored.is_certain = false;
-    return stored;
+    return {
+        .format = format_with(variables, bytes),
+        .limits = limits,
+        .doubt = fmt::format("an earlier release stored it without saying whether it is {}", fmt::join(rows, " or "))};
 }
 
 }  // namespace punctual

@@ -21,6 +21,16 @@ struct StoredValues {
     bool is_certain = true;  ///< False if nothing shows which names and units it had.
 };
 
+/// How a flow's stored payloads of one meaning and size are read.
+struct PastFormat {
+    PayloadFormat format;
+    bool is_known = true;              ///< If not, they give no numbers.
+    std::optional<ValueRange> limits;  ///< Those that payloads without a label had.
+    std::string doubt;                 ///< Why nothing shows which names and units they had. It is their fault.
+
+    [[nodiscard]] Values unpack(Payload payload) const;
+};
+
 /// Reads one flow's stored payloads as they were meant when they were sent. The flow may have been removed.
 class PastFormats {
 public:
@@ -28,10 +38,12 @@ public:
 
     /// If a payload has no label and its flow has had several units, it is a fault and has none.
     [[nodiscard]] StoredValues unpack(const Payload& payload) const;
+    /// What `unpack` goes by. For many rows, keep it.
+    [[nodiscard]] PastFormat format_of(const Payload& payload) const;
 
 private:
-    [[nodiscard]] StoredValues unpack_as(const std::vector<Variable>& variables, const Payload& payload) const;
-    [[nodiscard]] StoredValues unpack_unlabelled(Payload payload) const;
+    [[nodiscard]] PayloadFormat format_with(const std::vector<Variable>& variables, std::size_t bytes) const;
+    [[nodiscard]] PastFormat unlabelled_format(std::size_t bytes) const;
 
     FlowId flow_;
     std::map<Meaning, std::vector<Variable>> meanings_;

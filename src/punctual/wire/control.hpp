@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "punctual/wire/core_fields.hpp"
+#include "punctual/wire/holdings.hpp"
 #include "punctual/wire/last_arrivals.hpp"
 #include "punctual/wire/links.hpp"
 #include "punctual/wire/number_set.hpp"
@@ -386,6 +387,38 @@ struct StillSearching {
     static auto fields(auto& self) { return std::tie(self.request); }
 };
 
+/// Asks for the next segment of a gateway's log that has rows in `span`, the earliest first. Each is answered once.
+/// The first request with a new `scan` lists the segments, and so does one that `follows` once they have all been sent.
+struct ScanRequest {
+    std::uint64_t scan = 0;
+    bool follows = false;
+    NumberSet flows;
+    NumberSet kinds;  ///< Of `RowKind`.
+    TimeSpan span;
+    /// The reply's `standing` is for rows of this kind and time.
+    RowKind kind = RowKind::arrival;
+    TimeSpan awaited;
+    Holdings known;          ///< Batches that the client has.
+    Holdings known_earlier;  ///< Batches that it needs only if they have rows from `again_from` on.
+    UtcTime again_from;
+    static auto fields(auto& self) {
+        return std::tie(self.scan, self.follows, self.flows, self.kinds, self.span, self.kind, self.awaited, self.known,
+                        self.known_earlier, self.again_from);
+    }
+};
+
+struct ScanReply {
+    std::uint64_t scan = 0;
+    Buffer batches;                  ///< Each an encoded `Batch`, with just the rows that were asked for.
+    Holdings covered;                ///< Those, and the ones that had no such row.
+    std::optional<UtcTime> reached;  ///< The listed segments that are left, if any are, have no earlier row.
+    UtcTime listed_at;
+    HistoryReply standing;  ///< Without rows.
+    static auto fields(auto& self) {
+        return std::tie(self.scan, self.batches, self.covered, self.reached, self.listed_at, self.standing);
+    }
+};
+
 /// From a gateway, the directory in force. To a gateway, a change, which counts if its version is higher.
 struct DirectoryUpdate {
     Directory directory;
@@ -402,10 +435,10 @@ struct OwnRefusal {
 
 using ToGateway = std::variant<Hello, ClockBeat, Command, Claims, Checkpoints, Notes, HistoryRequest, DirectoryUpdate,
                                Grants, Statuses, CheckpointsKept, CheckpointsWithheld, CheckpointsWanted, LinksWanted,
-                               LastArrivalsWanted, StatusesWanted, Interests, OwnRefusal>;
+                               LastArrivalsWanted, StatusesWanted, Interests, OwnRefusal, ScanRequest>;
 using ToController = std::variant<Pulse, Evidence, Claims, Checkpoints, NotesKept, HistoryReply, DirectoryUpdate,
                                   StillSearching, Statuses, CheckpointsKept, Custody, CheckpointsOffered, Owners,
-                                  LastReceipts, LinkPage, Fences, LastArrivals, GatewayStates, FailSafes>;
+                                  LastReceipts, LinkPage, Fences, LastArrivals, GatewayStates, FailSafes, ScanReply>;
 
 }  // namespace punctual::wire
 

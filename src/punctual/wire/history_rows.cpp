@@ -20,17 +20,6 @@ bool allows_any_time(const HistoryRow& reading) {
     return (reading.code & after_clock_step) != 0 && reading.text.empty();
 }
 
-/// The times that copies of this reading may state.
-std::vector<TimeSpan> dates_of(const HistoryRow& reading) {
-    const TimeSpan own{reading.at, reading.at + reading.uncertainty};
-    std::vector<TimeSpan> dates{own};
-    if (reading.text.empty()) return dates;
-    std::istringstream words(reading.text);
-    for (std::int64_t least = 0, most = 0; words >> least >> most;)
-        dates.push_back({own.from + in_seconds(least), own.to + in_seconds(most)});
-    return dates;
-}
-
 /// The row that is kept must still pass for the copy of any third one.
 void take_dates(HistoryRow& kept, const HistoryRow& copy) {
     DateShifts shifts;
@@ -39,6 +28,23 @@ void take_dates(HistoryRow& kept, const HistoryRow& copy) {
     }
     kept.text = allows_any_time(kept) || allows_any_time(copy) ? "" : to_text(shifts);
     kept.code |= after_clock_step;
+}
+
+}  // namespace
+
+UtcTime within_range(UtcTime time) {
+    const Duration most{codec::max_ticks};
+    return std::clamp(time, UtcTime{-most}, UtcTime{most});
+}
+
+std::vector<TimeSpan> dates_of(const HistoryRow& reading) {
+    const TimeSpan own{reading.at, reading.at + reading.uncertainty};
+    std::vector<TimeSpan> dates{own};
+    if (reading.text.empty()) return dates;
+    std::istringstream words(reading.text);
+    for (std::int64_t least = 0, most = 0; words >> least >> most;)
+        dates.push_back({own.from + in_seconds(least), own.to + in_seconds(most)});
+    return dates;
 }
 
 bool is_copy(const HistoryRow& first, const HistoryRow& second) {
@@ -57,8 +63,6 @@ bool is_copy(const HistoryRow& first, const HistoryRow& second) {
     const std::vector<TimeSpan> dates = dates_of(first);
     return std::ranges::find_first_of(dates, dates_of(second), agree) != dates.end();
 }
-
-}  // namespace
 
 DateShift date_shift(Duration least, Duration most) {
     return {floor<std::chrono::seconds>(least).count(), ceil<std::chrono::seconds>(most).count()};

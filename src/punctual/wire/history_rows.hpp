@@ -27,6 +27,17 @@ using DateShifts = std::set<DateShift>;
 [[nodiscard]] DateShift date_shift(Duration least, Duration most);
 [[nodiscard]] std::string to_text(const DateShifts& shifts);
 
+/// What a `dropped` row means for an answer.
+inline constexpr const char* dropped_rows_loss =
+    "a controller could store no rows for so long that it dropped some of this time";
+
+/// The nearest time that a message can hold.
+[[nodiscard]] UtcTime within_range(UtcTime time);
+/// The times that copies of this reading may state.
+[[nodiscard]] std::vector<TimeSpan> dates_of(const HistoryRow& reading);
+/// For two rows of one flow and serial.
+[[nodiscard]] bool is_copy(const HistoryRow& first, const HistoryRow& second);
+
 /// Does nothing if `rows` has a copy of it.
 void add_once(HistoryRows& rows, HistoryRow row);
 

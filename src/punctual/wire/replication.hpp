@@ -2,21 +2,13 @@
 
 #include <algorithm>
 
+#include "punctual/wire/batch_rows.hpp"
 #include "punctual/wire/control.hpp"
 #include "punctual/wire/offer.hpp"
 #include "punctual/wire/renewal.hpp"
 
 // What gateways say to each other.
 namespace punctual::wire {
-
-/// Rows that one gateway wrote at one time: the unit of copying and of repair. It never changes.
-/// Sent by itself, it asks the receiver to sync it and answer with `Synced`.
-struct Batch {
-    BatchId id;
-    TimeSpan times;
-    ByteView rows;  ///< Points into the message or log entry that it came in.
-    static auto fields(auto& self) { return std::tie(self.id, self.times, self.rows); }
-};
 
 struct Synced {
     BatchId id;

@@ -13,23 +13,27 @@ void FlowChanges::take(wire::HistoryReply& reply) {
     too_many_ = too_many_ || reply.too_many_changes;
 }
 
+void Admissions::add(const HistoryRow& change) {
+    // After the clocks have been set back, the later change holds from its own date.
+    admitted_from_.erase(admitted_from_.lower_bound(change.at), admitted_from_.end());
+    admitted_from_[change.at] = change.code == number(FlowState::admitted);
+}
+
+void Admissions::mark(HistoryRow& reading) const {
+    auto first = admitted_from_.upper_bound(reading.at);
+    if (first != admitted_from_.begin()) --first;
+    const bool admitted = (reading.code & wire::heard_unadmitted) == 0 &&
+                          std::all_of(first, admitted_from_.upper_bound(reading.at + reading.uncertainty),
+                                      [](const auto& stretch) { return stretch.second; });
+    reading.code = number(admitted ? FlowState::admitted : FlowState::degraded);
+}
+
 void FlowChanges::mark(std::vector<HistoryRow>& readings) const {
-    std::map<UtcTime, bool> admitted_from;
+    Admissions admissions;
     if (!too_many_) {
-        for (const auto& [serial, change] : changes_) {
-            // After the clocks have been set back, the later change holds from its own date.
-            admitted_from.erase(admitted_from.lower_bound(change.at), admitted_from.end());
-            admitted_from[change.at] = change.code == number(FlowState::admitted);
-        }
+        for (const auto& [serial, change] : changes_) admissions.add(change);
     }
-    for (HistoryRow& reading : readings) {
-        auto first = admitted_from.upper_bound(reading.at);
-        if (first != admitted_from.begin()) --first;
-        const bool admitted = (reading.code & wire::heard_unadmitted) == 0 &&
-                              std::all_of(first, admitted_from.upper_bound(reading.at + reading.uncertainty),
-                                          [](const auto& stretch) { return stretch.second; });
-        reading.code = number(admitted ? FlowState::admitted : FlowState::degraded);
-    }
+    for (HistoryRow& reading : readings) admissions.mark(reading);
 }
 
 void FlowChanges::interleave(History& answer, const HistoryQuery& query, const HistoryRow* next,

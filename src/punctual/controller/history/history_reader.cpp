@@ -2,9 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "punctual/controller/history/doubt.hpp"
 #include "punctual/controller/history/plant_date.hpp"
+#include "punctual/controller/history/stored_rows.hpp"
 #include "punctual/controller/status.hpp"
-#include "punctual/core/membership.hpp"
 #include "punctual/wire/history_rows.hpp"
 
 namespace punctual::control {
@@ -20,23 +21,7 @@ constexpr Duration redial_time = 1s;
 // After a longer gap between its own calls, it is the reader that was silent.
 constexpr Duration longest_stall = 1s;
 constexpr Duration waking_time = 1500ms;
-// From a receipt until its command has a row, if its issuer or the gateway that carried it lives.
-constexpr Duration writing_time = 2s;
-
-UtcTime within_wire_range(UtcTime time) {
-    const Duration most{codec::max_ticks};
-    return std::clamp(time, UtcTime{-most}, UtcTime{most});
-}
-
-bool is_valve(const Directory& directory, FlowId flow) {
-    const auto listed = [&](const FlowEntry& entry) {
-        return entry.spec.id == flow && entry.spec.direction == Direction::down;
-    };
-    const auto removed = [&](const RemovedFlow& entry) {
-        return entry.id == flow && entry.owner && entry.owner->direction == Direction::down;
-    };
-    return std::ranges::any_of(directory.flows, listed) || std::ranges::any_of(directory.past.flows, removed);
-}
+bool is_valve(const Directory& directory, FlowId flow) { return valves_of(directory).contains(number(flow)); }
 
 /// The kind of the changes that bear on the rows that a query asks for.
 std::optional<RowKind> changes_for(const HistoryQuery& query, const Directory& directory) {
@@ -52,33 +37,10 @@ Duration deadline_of(const Directory& directory, FlowId flow) {
     return entry != directory.flows.end() ? std::min(entry->spec.deadline, longest_life) : longest_life;
 }
 
-/// Of the rows with one serial, the commands that were asked for. A gateway's row stands in for the issuer's. So does
-/// a receipt from before `settled`, by when either would have been stored.
-std::vector<HistoryRow> commands_among(std::vector<HistoryRow> rows, const HistoryQuery& query, UtcTime settled) {
-    const auto has = [&](RowKind kind) { return std::ranges::count(rows, kind, &HistoryRow::kind) > 0; };
-    auto stand_in = std::ranges::find(rows, RowKind::carried, &HistoryRow::kind);
-    if (stand_in == rows.end())
-        stand_in = std::ranges::find_if(
-            rows, [&](const HistoryRow& row) { return row.kind == RowKind::arrival && row.at < settled; });
-    if (stand_in != rows.end() && !has(RowKind::command)) {
-        if (stand_in->kind == RowKind::arrival) stand_in->text.clear();
-        stand_in->code = number(has(RowKind::arrival) ? CommandOutcome::confirmed : CommandOutcome::unknown);
-        stand_in->kind = RowKind::command;
-    }
-    std::erase_if(rows, [&](const HistoryRow& row) {
-        return row.kind != RowKind::command || row.at + row.uncertainty < query.from || row.at >= query.to;
-    });
-    return rows;
-}
-
-/// Each gateway writes that a controller has fallen silent, for every flow that it had ever admitted. That is news only
-/// once, and only for a flow that was admitted until then.
 void drop_needless_silences(std::vector<HistoryRow>& changes) {
     std::vector<HistoryRow> kept;
     for (HistoryRow& row : changes) {
-        const bool is_silence = row.uncertainty > 0us;
-        if (!is_silence || kept.empty() || kept.back().code == number(FlowState::admitted))
-            kept.push_back(std::move(row));
+        if (kept.empty() || !is_needless_silence(row, kept.back())) kept.push_back(std::move(row));
     }
     changes = std::move(kept);
 }
@@ -131,11 +93,6 @@ void HistoryReader::poll(Instant now) {
     }
 }
 
-bool HistoryReader::is_needed(Address gateway) const {
-    return directory_.devices.empty() || gateways_.quorum().has_vote(gateway) ||
-           (!is_at_stage(directory_, GatewayChange::Stage::catching_up) && changing_gateway(directory_) == gateway);
-}
-
 const HistoryReader::Lag* HistoryReader::lag_of(const GatewayLink& link) const {
     const auto lag = lags_.find(link.gateway);
     return lag != lags_.end() && lag->second.link == link.link ? &lag->second : nullptr;
@@ -145,7 +102,7 @@ bool HistoryReader::expects_reply(Instant now, const Job& job) const {
     const auto may_answer = [&](const auto& asked) {
         const GatewayLink* link = gateways_.find(asked.first);
         // One that has been removed and runs on keeps its clients waiting for ever.
-        if (link == nullptr || !is_needed(asked.first)) return false;
+        if (link == nullptr || !may_hold_copies(directory_, gateways_, asked.first)) return false;
         if (const Lag* lag = lag_of(*link); lag != nullptr && lag->mute) return false;
         return now < std::max(job.asked_at + first_word, deaf_until_) || !link->dead(now);
     };
@@ -178,8 +135,8 @@ void HistoryReader::ask(Instant now, Job job) {
     job.request = {++last_request_,
                    query.flow,
                    query.kind,
-                   within_wire_range(query.from),
-                   within_wire_range(query.to),
+                   wire::within_range(query.from),
+                   wire::within_range(query.to),
                    job.page_from,
                    static_cast<std::uint32_t>(wanted),
                    query.kind == RowKind::command && is_valve(directory_, query.flow),
@@ -219,7 +176,7 @@ void HistoryReader::end_page(Instant now, Job job) {
     const UtcTime settled = latest_date(gateways_, now, now - writing_time).value_or(UtcTime::max());
     for (auto& [serial, alike] : merged) {
         if (whole_until && serial > *whole_until) break;
-        if (job.request.with_carried) alike = commands_among(std::move(alike), job.query, settled);
+        if (job.request.with_carried) alike = commands_among(std::move(alike), job.query.from, job.query.to, settled);
         if (alike.empty()) continue;
         answer.more = answer.rows.size() >= job.query.limit;
         if (answer.more) {
@@ -259,26 +216,6 @@ void HistoryReader::finish(Job job) {
         [done = std::move(job.done), answer = std::move(job.answer)]() mutable { done(std::move(answer)); });
 }
 
-/// Every acknowledged row is on two disks, so one gateway may be absent or behind, but not two. Nor may one that has
-/// the last copies of a store that is gone.
-std::string HistoryReader::doubt(const Job& job) const {
-    if (job.replies.empty()) return "no gateway answered";
-    std::map<Address, std::string> last_copies;
-    for (const auto& [gateway, reply] : job.replies) {
-        for (const wire::SoleHolder& holder : reply.sole_holders) last_copies.emplace(holder.gateway, holder.gone);
-    }
-    std::vector<std::string> unsure;
-    for (const DeviceEntry& device : directory_.devices) {
-        if (device.role != Role::gateway || !is_needed(device.address)) continue;
-        const auto found = job.replies.find(device.address);
-        const bool answered = found != job.replies.end();
-        if (answered && !found->second.loss.empty()) return device.name + ": " + found->second.loss;
-        if (answered && found->second.gap.empty()) continue;
-        unsure.push_back(device.name + (answered ? ": " + found->second.gap : " did not answer"));
-        if (const auto gone = last_copies.find(device.address); gone != last_copies.end())
-            unsure.push_back(fmt::format("it may have the last copies of what {}'s store held", gone->second));
-    }
-    return unsure.size() < 2 ? "" : fmt::format("{}", fmt::join(unsure, "; "));
-}
+std::string HistoryReader::doubt(const Job& job) const { return doubt_about(job.replies, directory_, gateways_); }
 
 }  // namespace punctual::control

@@ -57,8 +57,6 @@ private:
     /// Gives the rows their last form, once all have come.
     void complete(Job& job) const;
     void finish(Job job);
-    /// Whether that gateway may hold one of a row's two copies.
-    [[nodiscard]] bool is_needed(Address gateway) const;
     [[nodiscard]] const Lag* lag_of(const GatewayLink& link) const;
     [[nodiscard]] bool expects_reply(Instant now, const Job& job) const;
     [[nodiscard]] bool awaits_reply(Instant now, const Job& job) const;

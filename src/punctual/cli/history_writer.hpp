@@ -1,0 +1,70 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+
+#include "punctual/cli/history_cursors.hpp"
+#include "punctual/net/loop.hpp"
+
+namespace punctual::cli {
+
+/// Some of an area's rows, as text.
+struct HistoryLines {
+    std::string text;
+    std::vector<std::pair<UtcTime, std::size_t>> ends;  ///< Each row's time, and where its line ends.
+    HistoryCursor cursor;                               ///< After the last row.
+    std::string incomplete;
+};
+
+/// Takes lines from a thread for each area, and writes them to the standard output on the loop's.
+/// An export's rows are merged in order of time. A follower's go out as they come, so that no area delays another.
+class HistoryWriter {
+public:
+    /// A follower's `cursors` are where all areas start.
+    HistoryWriter(net::Loop& loop, const HistoryLayout& layout, const std::vector<std::string>& areas,
+                  HistoryCursors cursors);
+
+    /// Waits while several of that area's are unwritten.
+    void add(std::size_t area, HistoryLines lines);
+    /// The loop throws the error, if there is one.
+    void end(std::size_t area, const std::exception_ptr& error);
+    /// No `add` waits any more.
+    void close();
+
+    [[nodiscard]] bool has_ended() const { return has_ended_; }
+    [[nodiscard]] bool was_complete() const { return was_complete_; }
+
+private:
+    struct Area {
+        std::string name;
+        std::deque<HistoryLines> waiting;  ///< These two are shared with the area's thread.
+        bool has_ended = false;
+        HistoryLines writing;
+        std::size_t next_row = 0;
+        std::string told;  ///< What it has last said of incomplete rows.
+    };
+
+    /// Returns whether the area has a row to write.
+    bool has_row(Area& area);
+    [[nodiscard]] bool is_over(const Area& area);
+    void tell(Area& area, const std::string& incomplete);
+    void write_as_they_come();
+    void write_in_order();
+    void write_waiting();
+
+    net::Loop& loop_;
+    HistoryLayout layout_;
+    HistoryCursors cursors_;
+    std::vector<Area> areas_;
+    std::mutex mutex_;
+    std::condition_variable has_room_;
+    bool is_closed_ = false;
+    bool has_ended_ = false;
+    bool was_complete_ = true;
+};
+
+/// To the standard output, in one call of the system where that can be. Throws std::system_error.
+void write_out(std::string_view text);
+
+}  // namespace punctual::cli

@@ -1,0 +1,154 @@
+#include "punctual/controller/history/row_window.hpp"
+
+#include <algorithm>
+
+#include "punctual/controller/history/stored_rows.hpp"
+#include "punctual/wire/history_rows.hpp"
+
+namespace punctual::control {
+namespace {
+
+bool is_stepped(const HistoryRow& row) {
+    return row.kind == RowKind::arrival && (row.code & wire::after_clock_step) != 0;
+}
+
+bool is_far(const HistoryRow& one, const HistoryRow& other) { return abs(one.at - other.at) > RowWindow::reach; }
+
+/// See `gives_way`.
+bool ignores(const HistoryRow& row, const HistoryRow& other) {
+    return is_stepped(other) && !is_stepped(row) && is_far(row, other);
+}
+
+}  // namespace
+
+RowWindow::Rows& RowWindow::Flow::rows_of(RowKind kind) {
+    if (kind == RowKind::arrival || kind == RowKind::command || kind == RowKind::carried) return messages;
+    return kind == RowKind::status ? statuses : others;
+}
+
+bool RowWindow::Place::operator>(const Place& other) const {
+    if (at != other.at) return at > other.at;
+    return std::pair(held->second.row.flow, held->first) > std::pair(other.held->second.row.flow, other.held->first);
+}
+
+bool RowWindow::is_asked_for(const HistoryRow& row) const {
+    return row.at + row.uncertainty >= scan_.from && row.at < scan_.to;
+}
+
+bool RowWindow::gives_way(const HistoryRow& row, const HistoryRow& other) const {
+    return is_stepped(row) && !is_stepped(other) && is_far(row, other) && is_asked_for(other);
+}
+
+void RowWindow::add(HistoryRow row, Standing standing) {
+    if (!is_asked_for(row)) standing = Standing::other;
+    // A cursor goes by rows' own times alone.
+    const UtcTime at = scan_.follows ? row.at : std::max(row.at, date_passed_by(row));
+    if (number(row.flow) >= flows_.size()) flows_.resize(number(row.flow) + 1);
+    Flow& flow = flows_[number(row.flow)];
+    if (row.kind == RowKind::status) flow.admissions.reset();
+    Rows& rows = flow.rows_of(row.kind);
+    const Serial serial = row.serial;
+    coming_.push({at, &flow, rows.emplace_hint(rows.end(), serial, Held{std::move(row), standing})});
+}
+
+void RowWindow::take(UtcTime until, UtcTime settled, HistoryPage& page) {
+    for (; !coming_.empty() && coming_.top().at < until; coming_.pop()) {
+        const Place& place = passed_.emplace_back(coming_.top());
+        if (place.held->second.standing != Standing::due) continue;
+        give(place, settled, page);
+        place.held->second.standing = Standing::given;
+    }
+    for (; !passed_.empty() && passed_.front().at + reach < until; passed_.pop_front()) forget(passed_.front());
+}
+
+void RowWindow::forget(const Place& place) {
+    Flow& flow = *place.flow;
+    if (const RowKind kind = place.held->second.row.kind; kind != RowKind::status) {
+        flow.rows_of(kind).erase(place.held);
+    } else if (auto other = std::exchange(flow.old_status, place.held)) {
+        if ((*other)->first > place.held->first) std::swap(other, flow.old_status);
+        flow.statuses.erase(*other);
+        flow.admissions.reset();
+    }
+}
+
+void RowWindow::give(const Place& place, UtcTime settled, HistoryPage& page) {
+    const HistoryRow& row = place.held->second.row;
+    const auto wants = [&](RowKind kind) {
+        return scan_.kind ? *scan_.kind == kind : kind == RowKind::command || kind == RowKind::fail_safe;
+    };
+    Rows& rows = place.flow->rows_of(row.kind);
+    const bool is_message = &rows == &place.flow->messages;
+    if (is_message && !valves_.contains(number(row.flow))) {
+        if (row.kind == RowKind::arrival && scan_.kind.value_or(RowKind::arrival) == RowKind::arrival)
+            give_reading(place, page);
+        return;
+    }
+    if (is_message && wants(RowKind::command)) return give_command(place, settled, page);
+    if (row.kind == RowKind::dropped && wants(static_cast<RowKind>(row.code)) && page.incomplete.empty())
+        page.incomplete = wire::dropped_rows_loss;
+    if (!wants(row.kind)) return;
+
+    // A valve repeats its receipts, and no two commands share a serial.
+    const auto [first, last] = rows.equal_range(row.serial);
+    for (auto each = first; each != last; ++each) {
+        const auto& [other, standing] = each->second;
+        if (ignores(row, other)) continue;
+        if ((standing == Standing::given && (is_message || wire::is_copy(row, other))) || gives_way(row, other)) return;
+    }
+    if (row.kind == RowKind::status && first != rows.begin() && is_needless_silence(row, std::prev(first)->second.row))
+        return;
+    HistoryRow& given = page.rows.emplace_back(row);
+    if (row.kind == RowKind::fail_safe) given = shown_fail_safe(row, page.incomplete);
+    if (is_message) {
+        given.code = 0;
+        given.text.clear();
+    }
+}
+
+void RowWindow::give_reading(const Place& place, HistoryPage& page) {
+    Flow& flow = *place.flow;
+    const HistoryRow& row = place.held->second.row;
+    std::uint8_t code = row.code;
+    auto first = place.held;
+    while (first != flow.messages.begin() && std::prev(first)->first == row.serial) --first;
+    for (auto each = first; each != flow.messages.end() && each->first == row.serial; ++each) {
+        const auto& [copy, standing] = each->second;
+        if (each == place.held || !wire::is_copy(row, copy)) continue;
+        code |= copy.code;
+        if (ignores(row, copy)) continue;
+        if (standing == Standing::given || gives_way(row, copy)) return;
+    }
+    if (!flow.admissions) {
+        flow.admissions.emplace();
+        for (const auto& [serial, change] : flow.statuses) flow.admissions->add(change.row);
+    }
+    HistoryRow& reading = page.rows.emplace_back(row);
+    reading.code = code;
+    reading.text.clear();
+    flow.admissions->mark(reading);
+}
+
+void RowWindow::give_command(const Place& place, UtcTime settled, HistoryPage& page) const {
+    const HistoryRow& row = place.held->second.row;
+    wire::HistoryRows merged;
+    bool group_is_given = false;
+    bool row_is_given = false;
+    for (auto [each, last] = place.flow->messages.equal_range(row.serial); each != last; ++each) {
+        const auto& [other, standing] = each->second;
+        if (ignores(row, other)) continue;
+        if (gives_way(row, other)) return;
+        add_once(merged, other);
+        group_is_given |= standing == Standing::given;
+        row_is_given |= standing == Standing::given && wire::is_copy(row, other);
+    }
+    const std::vector<HistoryRow> commands =
+        commands_among(std::move(merged[row.serial]), scan_.from, scan_.to, settled);
+    if (commands.empty()) return;
+    if (!group_is_given) page.rows.push_back(commands.front());
+    // Two controllers may have chosen one serial.
+    if (row.kind == RowKind::command && !row_is_given && !wire::is_copy(row, commands.front()))
+        page.rows.push_back(row);
+}
+
+}  // namespace punctual::control

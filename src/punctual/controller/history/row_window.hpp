@@ -1,0 +1,78 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <queue>
+
+#include "punctual/controller/history/flow_changes.hpp"
+
+namespace punctual::control {
+
+/// The stored rows of many flows around one moment, from which it makes the rows that applications get.
+///
+/// A reading may be stored twice, and a command as up to three kinds of row. The first of such a group to come due
+/// stands for all. So whether a group has been given out follows from its rows' times and batches alone, and a scan
+/// that resumes needs no other memory.
+class RowWindow {
+public:
+    /// The rows of a group are at most this far apart, unless the clocks have stepped between them.
+    static constexpr Duration reach = longest_life + 1s;
+    /// A change of status bears on readings for this long. Later ones are marked by their gateways.
+    static constexpr Duration look_back = 15s + reach;
+
+    enum class Standing : std::uint8_t {
+        due,    ///< It is to be given out, unless its group has been.
+        given,  ///< Its group has been.
+        other,  ///< It only bears on other rows.
+    };
+
+    /// Both must outlive it.
+    RowWindow(const HistoryScan& scan, const NumberSet& valves) : scan_(scan), valves_(valves) {}
+
+    /// A row of a time that was not asked for is `other`, whatever `standing` says.
+    void add(HistoryRow row, Standing standing);
+    /// Adds the rows from before `until` to the page, in order of time. Receipts from before `settled` may stand in for
+    /// their commands. Then it forgets what no later row needs.
+    void take(UtcTime until, UtcTime settled, HistoryPage& page);
+
+private:
+    struct Held {
+        HistoryRow row;
+        Standing standing = Standing::due;
+    };
+    using Rows = std::multimap<Serial, Held>;
+    struct Flow {
+        Rows messages;  ///< Readings, or commands and receipts.
+        Rows statuses;
+        Rows others;
+        /// The newest change of status that is older than `reach`. It is kept, since it still holds.
+        std::optional<Rows::iterator> old_status;
+        std::optional<Admissions> admissions;  ///< Made from `statuses` when needed.
+
+        Rows& rows_of(RowKind kind);
+    };
+    struct Place {
+        UtcTime at;
+        Flow* flow = nullptr;
+        Rows::iterator held;
+
+        bool operator>(const Place& other) const;
+    };
+
+    [[nodiscard]] bool is_asked_for(const HistoryRow& row) const;
+    /// Of two rows of a group that a step of the clocks has set far apart, only the one stored just after it tells
+    /// where the other is. So that one gives way, and the other takes no notice of it.
+    [[nodiscard]] bool gives_way(const HistoryRow& row, const HistoryRow& other) const;
+    void give(const Place& place, UtcTime settled, HistoryPage& page);
+    void give_reading(const Place& place, HistoryPage& page);
+    void give_command(const Place& place, UtcTime settled, HistoryPage& page) const;
+    static void forget(const Place& place);
+
+    const HistoryScan& scan_;
+    const NumberSet& valves_;
+    std::deque<Flow> flows_;  ///< By their numbers.
+    std::priority_queue<Place, std::vector<Place>, std::greater<>> coming_;
+    std::deque<Place> passed_;
+};
+
+}  // namespace punctual::control

@@ -1,0 +1,31 @@
+#include "punctual/controller/history/unbegun_batches.hpp"
+
+#include <algorithm>
+#include <limits>
+
+namespace punctual::control {
+
+void UnbegunBatches::begin(const BatchId& batch) {
+    std::uint64_t& begun_to = begun_to_[batch.stream];
+    begun_to = std::max(begun_to, batch.number + 1);
+}
+
+void UnbegunBatches::pass(UtcTime until) {
+    for (; !waiting_.empty() && waiting_.begin()->first < until; waiting_.erase(waiting_.begin()))
+        begin(waiting_.begin()->second);
+}
+
+void UnbegunBatches::remove_from(Holdings& batches) const {
+    std::map<StreamId, NumberSet> unbegun;
+    for (const auto& [first_row, batch] : waiting_) {
+        const auto begun_to = begun_to_.find(batch.stream);
+        const bool is_beyond = begun_to == begun_to_.end() || batch.number >= begun_to->second;
+        unbegun[batch.stream].add(
+            {batch.number, is_beyond ? std::numeric_limits<std::uint64_t>::max() : batch.number + 1});
+    }
+    Holdings removed;
+    for (const auto& [stream, numbers] : unbegun) removed.add(Holdings::Stream{stream, numbers});
+    batches.remove(removed);
+}
+
+}  // namespace punctual::control
