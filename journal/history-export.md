@@ -1,0 +1,41 @@
+# Exporting and following the history of all flows
+
+`history` asked for one flow after another, and each request read most of the log again: see [history-of-many-flows.md](history-of-many-flows.md). A historian could neither load a day nor follow new rows without gaps.
+
+## One pass
+
+A `ScanRequest` gets one segment of the log, the earliest first, with only the wanted rows, in their stored form. It names the batches that the client has, so a gateway skips the segments that its peers have sent. The client keeps the gateways within 5 s of each other.
+Rows wait in a window until every gateway has passed their time by 5 s. That is long enough to meet a reading's second copy, or a command's receipt. So memory goes by the plant's rate, and not by the export's length.
+
+After each segment a gateway rests three times as long as its thread was busy, as shown by the time of its next wake-up. A count of bytes would have needed a constant fitted to one machine. The measured time also includes other work, so an export yields more under load.
+
+A few named flows still go through the stores' index, which is quicker for one flow of a week. So does the audit trail, whose copies may be hours apart.
+
+## The cursor
+
+| option | why not |
+|---|---|
+| a time | A row may be stored long after its time: a cut-off controller's commands, a valve's fail-safe action, a returning gateway's last batches |
+| each gateway's place in its log | It dies with the disk, and says nothing of the copies on other gateways |
+| each flow's last serial | Thousands of numbers, and commands' rows are not stored in the order of their serials |
+| a file beside the output | A kill between the two writes repeats or loses rows |
+
+The cursor is a set of batches and a time: those batches' rows before that time are out. Batch ids are the same on every disk, and the set is one run for each start of a gateway. It is printed in the row that it follows, so the output is its own record.
+
+The first row of a group to come due stands for all its copies. Whether a group is out therefore follows from the cursor alone, and a follower that resumes only reads the last 20 s again.
+A batch that is new and older than the cursor's time is late. Its surroundings are read again, to see which rows are repeats.
+
+## What the tests found
+
+`tests/stories/scanned_history_test.cpp` kills two followers every few seconds, through stories and swarm trials, and holds their rows and an export's against each flow's own query. It found three faults in the first design:
+
+- **Clocks that went 6 h ahead and came back** left the last 3 s of rows waiting for 6 h, and every later row counted as late. The follower now gives out what it holds, lists those batches as wholly given, and goes on from the new time.
+- **A step between a command and its receipt** printed the command twice. A row that is stored just after a step now waits 3 s, and gives way to a distant row of its group.
+- **A batch that only a cut-off gateway had** was lost if the follower had fetched it, died, and resumed without that gateway. A cursor now leaves out the batches of which no row is out.
+
+## Limits
+
+- The last fault remains for a batch whose rows straddle the cursor's time, if every gateway with a copy is away at the resumption and the follower dies again before one returns. For acknowledged rows that takes two gateways, and the follower then warns.
+- Copies that are dated over 5 s apart without a noted step of the clocks are both printed.
+- A follower that resumes may print a controller's silence for a flow that was already marked, as an export with `--from` does.
+- A command that was printed as `unknown` while its controller was cut off is not printed again with its true outcome.
