@@ -26,6 +26,7 @@ void share_out(const std::vector<std::string>& names, HistorySources& sources, b
     };
     std::map<const HistorySource*, std::vector<std::string>> shares;
     std::vector<std::string_view> areas;
+    areas.reserve(lists.size());
     for (const client::AreaLists& area : lists) areas.push_back(area.name);
     for (const std::string& name : names) {
         try {
