@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <future>
 
 #include "punctual/cli/time_text.hpp"
 #include "punctual/client/flow_choice.hpp"
@@ -47,6 +48,16 @@ std::vector<FlowEntry> gateways_in(Directory directory, const std::vector<std::s
             gateways.push_back({.name = device.name, .spec = {.id = FlowId{number(device.address)}}});
     }
     return gateways;
+}
+
+HistoryLines lines_of(const HistoryPage& page, HistoryTable& table) {
+    HistoryLines lines{.cursor = page.cursor, .incomplete = page.incomplete};
+    lines.ends.reserve(page.rows.size());
+    for (const HistoryRow& row : page.rows) {
+        table.add(row, lines.text);
+        lines.ends.emplace_back(row.at, lines.text.size());
+    }
+    return lines;
 }
 
 }  // namespace
@@ -122,17 +133,14 @@ void HistorySource::read(const HistoryLayout& layout, const HistoryCursor& after
     }
     std::optional<HistoryTable> table;
     bool has_ended = false;
+    // Making a page's lines takes about as long as gathering its rows, so that is done while the next page is gathered.
+    std::future<void> last_page = std::async(std::launch::deferred, [] {});
     const auto take = [&](HistoryPage page) {
+        last_page.get();
         if (!table || table->lists_version() != directory().version) table.emplace(layout, area_, directory());
-        HistoryLines lines{.cursor = std::move(page.cursor), .incomplete = std::move(page.incomplete)};
-        if (const std::string refusal = plant_.refusal(); !lines.incomplete.empty() && !refusal.empty())
-            lines.incomplete = plant_.why_unanswered();
-        for (const HistoryRow& row : page.rows) {
-            table->add(row, lines.text);
-            lines.ends.emplace_back(row.at, lines.text.size());
-        }
-        add(std::move(lines));
+        if (!page.incomplete.empty() && !plant_.refusal().empty()) page.incomplete = plant_.why_unanswered();
         has_ended = page.is_last;
+        last_page = std::async(std::launch::async, [&, page = std::move(page)] { add(lines_of(page, *table)); });
     };
 
     HistoryScan scan = wanted_.scan_at(plant_.history_date());
@@ -145,6 +153,7 @@ void HistorySource::read(const HistoryLayout& layout, const HistoryCursor& after
         plant_.scan_history(scan, take);
         if (!run_until([&] { return has_ended; })) return;
     }
+    last_page.get();
     if (const std::string unplaced = unplaced_rows(scan); !unplaced.empty()) add({.incomplete = unplaced});
 }
 

@@ -84,7 +84,8 @@ void HistoryScanner::tick(Instant now) {
 }
 
 Instant HistoryScanner::next_wakeup() const {
-    return worked_at_.value_or(waiting_.empty() || is_reading_ ? never : rests_until_);
+    if (worked_at_) return *worked_at_ + 1us;
+    return waiting_.empty() || is_reading_ ? never : rests_until_;
 }
 
 void HistoryScanner::on_wakeup(Instant now) {
