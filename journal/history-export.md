@@ -27,15 +27,17 @@ A batch that is new and older than the cursor's time is late. Its surroundings a
 
 ## What the tests found
 
-`tests/stories/scanned_history_test.cpp` kills two followers every few seconds, through stories and swarm trials, and holds their rows and an export's against each flow's own query. It found three faults in the first design:
+`tests/stories/scanned_history_test.cpp` kills two followers every few seconds, through stories and swarm trials, and holds their rows and an export's against each flow's own query. It found four faults in the first design:
 
 - **Clocks that went 6 h ahead and came back** left the last 3 s of rows waiting for 6 h, and every later row counted as late. The follower now gives out what it holds, lists those batches as wholly given, and goes on from the new time.
 - **A step between a command and its receipt** printed the command twice. A row that is stored just after a step now waits 3 s, and gives way to a distant row of its group.
 - **A batch that only a cut-off gateway had** was lost if the follower had fetched it, died, and resumed without that gateway. A cursor now leaves out the batches of which no row is out.
+- **Gateways whose clocks differed by 45 s** dated receipts 45 s early, with an uncertainty of 91 s, and their commands were printed twice. Such a row now has its surroundings read at the middle and the end of its interval too.
 
 ## Limits
 
-- The last fault remains for a batch whose rows straddle the cursor's time, if every gateway with a copy is away at the resumption and the follower dies again before one returns. For acknowledged rows that takes two gateways, and the follower then warns.
-- Copies that are dated over 5 s apart without a noted step of the clocks are both printed.
+- A row that was given out from a single disk is given again if that disk is gone when a later copy is stored. A valve's repeated report of a fail-safe action did so in 1 of 27 swarm trials, after its gateways had been removed.
+- The third fault remains for a batch whose rows straddle the cursor's time, if every gateway with a copy is away at the resumption and the follower dies again before one returns. For acknowledged rows that takes two gateways, and the follower then warns.
+- Copies that are dated over 5 s apart without a noted step or difference of the clocks are both printed.
 - A follower that resumes may print a controller's silence for a flow that was already marked, as an export with `--from` does.
 - A command that was printed as `unknown` while its controller was cut off is not printed again with its true outcome.

@@ -127,10 +127,11 @@ std::optional<std::size_t> check_scans(sim::Simulation& simulation, bool keeps_a
             return std::nullopt;
         }
         EXPECT_EQ(exported.incomplete, "");
-        // Valves fail safe and flows are marked for some time after the applications have ended.
+        // The plant stores rows after its scenario's end too, and so between two readings of its history.
         const auto names_of = [&](std::vector<HistoryRow> given) {
-            std::erase_if(given,
-                          [&](const HistoryRow& row) { return row.kind != RowKind::arrival && row.at > last + 5s; });
+            std::erase_if(given, [&](const HistoryRow& row) {
+                return row.at > last + 5s && row.at < sim::midnight + simulation.now().time_since_epoch() + 1s;
+            });
             RowNames names;
             add_names(given, names);
             return names;
@@ -214,7 +215,7 @@ TEST_P(ScannedSwarm, HistoryHasEachRowOnceThroughRandomFaults) {
     check_scans(run.simulation(), false);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ScannedSwarm, testing::Values(0, 2, 6));
+INSTANTIATE_TEST_SUITE_P(Seeds, ScannedSwarm, testing::Values(0, 6, 136));
 
 }  // namespace
 }  // namespace punctual

@@ -79,7 +79,7 @@ void HistoryFeed::take_in(Instant now, const wire::Batch& batch, UtcTime listed_
         if (resumed_.has_passed(batch.id, row.at)) return window_.add(std::move(row), RowWindow::Standing::given);
         is_late |= row.at < until_;
         taken.is_ahead |= scan_.follows && row.at > listed_at + RowWindow::look_back;
-        if (LateRows::has_distant_dates(row)) taken.wait_until = batch.times.to;
+        if (!RowWindow::distant_dates(row).empty()) taken.wait_until = batch.times.to;
         taken.rows.push_back(std::move(row));
     });
     if (is_late || taken.is_ahead || taken.wait_until) return aside_.push_back(std::move(taken));

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "punctual/wire/history_rows.hpp"
-
 namespace punctual::control {
 namespace {
 
@@ -27,23 +25,15 @@ LateRows::LateRows(const Lent& lent, std::vector<HistoryRow> rows, HistoryCursor
     std::ranges::stable_sort(rows_, {}, &HistoryRow::at);
 }
 
-bool LateRows::has_distant_dates(const HistoryRow& row) {
-    if (row.kind != RowKind::arrival || row.text.empty()) return false;
-    // A copy may be a little off its stated shift.
-    const Duration reach = RowWindow::reach - 2s;
-    return std::ranges::any_of(wire::dates_of(row), [&](const wire::TimeSpan& date) {
-        return date.from < row.at - reach || date.to > row.at + reach;
-    });
-}
-
 void LateRows::start_next_rows() {
     const std::size_t first = next_row_;
     request_.flows = {};
     for (; next_row_ < rows_.size() && rows_[next_row_].at < rows_[first].at + judged_together; ++next_row_) {
         const HistoryRow& row = rows_[next_row_];
         request_.flows.add(number(row.flow));
-        for (const wire::TimeSpan& date :
-             has_distant_dates(row) ? wire::dates_of(row) : std::vector<wire::TimeSpan>{{row.at, row.at}})
+        std::vector<wire::TimeSpan> dates = RowWindow::distant_dates(row);
+        dates.push_back({row.at, row.at});
+        for (const wire::TimeSpan& date : dates)
             spans_.push_back({date.from - RowWindow::look_back, date.to + RowWindow::reach});
     }
     spans_ = without_overlaps(std::move(spans_));

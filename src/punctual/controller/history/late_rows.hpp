@@ -25,9 +25,6 @@ public:
     /// Returns the page once all are judged.
     std::optional<HistoryPage> advance(Instant now);
 
-    /// Whether a reading may have a copy that is dated beyond a window's reach, by a step of the gateways' clocks.
-    static bool has_distant_dates(const HistoryRow& row);
-
 private:
     void start_next_rows();
 

@@ -8,15 +8,13 @@
 namespace punctual::control {
 namespace {
 
-bool is_stepped(const HistoryRow& row) {
-    return row.kind == RowKind::arrival && (row.code & wire::after_clock_step) != 0;
-}
+bool is_misdated(const HistoryRow& row) { return !RowWindow::distant_dates(row).empty(); }
 
 bool is_far(const HistoryRow& one, const HistoryRow& other) { return abs(one.at - other.at) > RowWindow::reach; }
 
 /// See `gives_way`.
 bool ignores(const HistoryRow& row, const HistoryRow& other) {
-    return is_stepped(other) && !is_stepped(row) && is_far(row, other);
+    return is_misdated(other) && !is_misdated(row) && is_far(row, other);
 }
 
 }  // namespace
@@ -35,8 +33,24 @@ bool RowWindow::is_asked_for(const HistoryRow& row) const {
     return row.at + row.uncertainty >= scan_.from && row.at < scan_.to;
 }
 
+std::vector<wire::TimeSpan> RowWindow::distant_dates(const HistoryRow& row) {
+    // A copy may be a little off the date that this row gives for it.
+    constexpr Duration near = reach - 2s;
+    const bool is_dated_by_gateway = row.kind == RowKind::arrival || row.kind == RowKind::fail_safe;
+    if (!is_dated_by_gateway || (row.text.empty() && row.uncertainty <= near)) return {};
+    std::vector<wire::TimeSpan> dates;
+    if (row.kind == RowKind::arrival && !row.text.empty()) {
+        for (const wire::TimeSpan& date : wire::dates_of(row)) dates.push_back({date.from, date.to - row.uncertainty});
+    }
+    // An uncertainty that comes of clocks has the gateway's own in its middle, and the others at its ends.
+    for (const UtcTime date : {row.at + row.uncertainty / 2, row.at + row.uncertainty}) dates.push_back({date, date});
+    std::erase_if(dates,
+                  [&](const wire::TimeSpan& date) { return date.from >= row.at - near && date.to <= row.at + near; });
+    return dates;
+}
+
 bool RowWindow::gives_way(const HistoryRow& row, const HistoryRow& other) const {
-    return is_stepped(row) && !is_stepped(other) && is_far(row, other) && is_asked_for(other);
+    return is_misdated(row) && !is_misdated(other) && is_far(row, other) && is_asked_for(other);
 }
 
 void RowWindow::add(HistoryRow row, Standing standing) {

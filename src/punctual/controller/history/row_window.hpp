@@ -15,7 +15,7 @@ namespace punctual::control {
 /// that resumes needs no other memory.
 class RowWindow {
 public:
-    /// The rows of a group are at most this far apart, unless the clocks have stepped between them.
+    /// The rows of a group are at most this far apart, but for their `distant_dates`.
     static constexpr Duration reach = longest_life + 1s;
     /// A change of status bears on readings for this long. Later ones are marked by their gateways.
     static constexpr Duration look_back = 15s + reach;
@@ -34,6 +34,10 @@ public:
     /// Adds the rows from before `until` to the page, in order of time. Receipts from before `settled` may stand in for
     /// their commands. Then it forgets what no later row needs.
     void take(UtcTime until, UtcTime settled, HistoryPage& page);
+
+    /// Where other rows of its group may be, beyond `reach`: its gateway's clock had just stepped, or differed from
+    /// others'.
+    static std::vector<wire::TimeSpan> distant_dates(const HistoryRow& row);
 
 private:
     struct Held {
@@ -60,8 +64,8 @@ private:
     };
 
     [[nodiscard]] bool is_asked_for(const HistoryRow& row) const;
-    /// Of two rows of a group that a step of the clocks has set far apart, only the one stored just after it tells
-    /// where the other is. So that one gives way, and the other takes no notice of it.
+    /// Of two rows of a group that are far apart, only the one with `distant_dates` tells where the other is. So that
+    /// one gives way, and the other takes no notice of it.
     [[nodiscard]] bool gives_way(const HistoryRow& row, const HistoryRow& other) const;
     void give(const Place& place, UtcTime settled, HistoryPage& page);
     void give_reading(const Place& place, HistoryPage& page);
