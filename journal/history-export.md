@@ -36,7 +36,7 @@ A batch that is new and older than the cursor's time is late. Its surroundings a
 
 ## Limits
 
-- A row that was given out from a single disk is given again if that disk is gone when a later copy is stored. A valve's repeated report of a fail-safe action did so in 1 of 27 swarm trials, after its gateways had been removed.
+- A valve reports a fail-safe action until that is confirmed. The copies may be far apart, after a step of the clocks, or the first may have gone with its disk. A scan remembers each valve's last 256, but a cursor does not, so a follower that resumes in between prints the action twice. Each case arose once in 27 swarm trials, whose test allows for it.
 - The third fault remains for a batch whose rows straddle the cursor's time, if every gateway with a copy is away at the resumption and the follower dies again before one returns. For acknowledged rows that takes two gateways, and the follower then warns.
 - Copies that are dated over 5 s apart without a noted step or difference of the clocks are both printed.
 - A follower that resumes may print a controller's silence for a flow that was already marked, as an export with `--from` does.

@@ -101,6 +101,7 @@ class OneHistory(ComplexTest):
         self.assertEqual([row["time"] for row in readings], sorted(row["time"] for row in readings))
         named = self.attempt("history", self.complex, "LT-9.PV", "south:PT-1")
         self.assertEqual({(row["area"], row["flow"]) for row in named}, {("north", "LT-9.PV"), ("south", "PT-1.PV")})
+        self.assertEqual(self.attempt("history", self.complex, "LC-9", "--kind=readings")[0]["flow"], "LT-9.PV")
         self.assertIn("several areas", self.punctual("history", self.complex, "PT-1.PV", status=2))
 
         self.finish(east, interrupt=True)

@@ -142,7 +142,13 @@ std::optional<std::size_t> check_scans(sim::Simulation& simulation, bool keeps_a
         EXPECT_THAT(without(names_of(exported.rows), right), IsEmpty()) << "the export has these too";
         if (wanted.kind == RowKind::arrival) continue;
 
-        const RowNames followed = names_of((wanted.kind ? of_status : of_messages).followed);
+        std::vector<HistoryRow> given = (wanted.kind ? of_status : of_messages).followed;
+        // The manual's one exception.
+        std::set<std::pair<FlowId, Serial>> actions;
+        std::erase_if(given, [&](const HistoryRow& row) {
+            return !keeps_all_disks && row.kind == RowKind::fail_safe && !actions.emplace(row.flow, row.serial).second;
+        });
+        const RowNames followed = names_of(given);
         EXPECT_THAT(without(right, followed), IsEmpty()) << "the follower lacks these";
         EXPECT_TRUE(std::ranges::adjacent_find(followed) == followed.end())
             << *std::ranges::adjacent_find(followed) << " was repeated";

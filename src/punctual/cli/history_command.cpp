@@ -21,17 +21,14 @@ using HistorySources = std::vector<std::unique_ptr<HistorySource>>;
 void share_out(const std::vector<std::string>& names, HistorySources& sources, bool follows) {
     std::vector<client::AreaLists> lists;
     for (const auto& source : sources) lists.push_back({source->area(), &source->directory()});
-    const auto knows = [](const Directory& directory, std::string_view name) {
-        return client::FlowChoice::knows(directory, name, client::FlowChoice::Removed::too);
-    };
     std::map<const HistorySource*, std::vector<std::string>> shares;
     std::vector<std::string_view> areas;
     areas.reserve(lists.size());
     for (const client::AreaLists& area : lists) areas.push_back(area.name);
     for (const std::string& name : names) {
         try {
-            const auto [area, bare] = client::locate(lists, name, knows);
-            shares[sources[area].get()].push_back(bare);
+            for (const auto& [area, bare] : client::locate_all(lists, name, client::FlowChoice::Removed::too))
+                shares[sources[area].get()].push_back(bare);
         } catch (const client::AreasLacking&) {
             if (follows) throw;
         }

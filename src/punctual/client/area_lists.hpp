@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "punctual/client/flow_choice.hpp"
 #include "punctual/plant/complex.hpp"
 
 // Names in a complex, as far as its areas' lists are known.
@@ -23,8 +24,9 @@ struct AreaLists {
 std::pair<std::size_t, std::string> locate(std::span<const AreaLists> areas, std::string_view name,
                                            const std::function<bool(const Directory&, std::string_view)>& has);
 
-/// The same for a flow, loop or device that is listed now, except that a bare loop is in every area that has it.
-std::vector<std::pair<std::size_t, std::string>> locate_all(std::span<const AreaLists> areas, std::string_view name);
+/// The same for a flow, loop or device, except that a bare loop is in every area that has it.
+std::vector<std::pair<std::size_t, std::string>> locate_all(std::span<const AreaLists> areas, std::string_view name,
+                                                            FlowChoice::Removed removed = FlowChoice::Removed::no);
 
 /// See `ComplexClient::find`.
 std::pair<std::size_t, const FlowEntry*> flow_named(std::span<const AreaLists> areas, std::string_view name);

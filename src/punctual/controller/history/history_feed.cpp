@@ -174,7 +174,18 @@ HistoryCursor HistoryFeed::cursor() const {
     return cursor;
 }
 
+bool HistoryFeed::is_repeated_fail_safe(const HistoryRow& row) {
+    constexpr std::size_t remembered = 256;
+    if (row.kind != RowKind::fail_safe) return false;
+    std::deque<Serial>& given = given_fail_safes_[row.flow];
+    if (std::ranges::count(given, row.serial) > 0) return true;
+    if (given.size() == remembered) given.pop_front();
+    given.push_back(row.serial);
+    return false;
+}
+
 void HistoryFeed::hand_over(HistoryPage page) {
+    std::erase_if(page.rows, std::bind_front(&HistoryFeed::is_repeated_fail_safe, this));
     page.cursor = cursor();
     if (page.incomplete.empty()) page.incomplete = doubt_;
     calls_.emplace_back([take = take_, page = std::move(page)]() mutable { take(std::move(page)); });

@@ -41,6 +41,8 @@ private:
     void start_late_rows(Instant now);
     [[nodiscard]] bool is_passed(const Aside& batch) const { return batch.is_ahead || batch.wait_until < until_; }
     [[nodiscard]] HistoryCursor cursor() const;
+    /// A valve reports an action until that is confirmed, and nothing shows how far apart the copies are dated.
+    bool is_repeated_fail_safe(const HistoryRow& row);
     void hand_over(HistoryPage page);
 
     HistoryScan scan_;
@@ -56,6 +58,7 @@ private:
     UnbegunBatches unbegun_;
     std::vector<Aside> aside_;
     std::optional<LateRows> late_;
+    std::map<FlowId, std::deque<Serial>> given_fail_safes_;  ///< Each valve's last few.
     std::string doubt_;
     bool has_ended_ = false;
     std::vector<std::function<void()>> calls_;
