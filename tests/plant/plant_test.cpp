@@ -155,12 +155,18 @@ receiver_spread_db = 19
 lock_db = -5
 capture_db = 0
 site_seed = 9007199254740993
+network = 21
 noise_trace = "flows.csv"
 )");
     const RadioSettings radio = load_plant(folder, {"radio.gateway_radios=4", "radio.noise_dbm = -101"}).radio;
-    EXPECT_THAT(radio, testing::FieldsAre(testing::FieldsAre(500, ElementsAre(15, 20), 3, -106, 10, 11, 12), 4, -101,
-                                          13us, 14us, 2.5, 15, 16, 17, 18, 19, -5, 0, 9007199254740993U, std::nullopt,
-                                          folder / "flows.csv"));
+    // FieldsAre takes at most 16.
+    const auto& [hardware, radios, noise, host_delay, ifs, exponent, shadowing, spread, fading, fading_s, quality, lock,
+                 capture, site_seed, network, links, noise_trace] = radio;
+    EXPECT_THAT(hardware, testing::FieldsAre(500, ElementsAre(15, 20), 3, -106, 10, 11, 12));
+    EXPECT_THAT(std::tie(radios, noise, host_delay, ifs, exponent, shadowing, spread, fading, fading_s, quality, lock,
+                         capture, site_seed, network, links, noise_trace),
+                testing::FieldsAre(4, -101, 13us, 14us, 2.5, 15, 16, 17, 18, 19, -5, 0, 9007199254740993U, 21,
+                                   std::nullopt, folder / "flows.csv"));
     EXPECT_THAT(mistakes_of([&] { load_plant(folder, {"radio.neighbors=8"}); }),
                 ElementsAre(HasSubstr("did you mean \"neighbours\"?")));
 }
