@@ -49,4 +49,13 @@ A neighbour costs less than one run's scatter, even across the crowded site, whe
 The works' second area is 0.011 better beside its neighbour than alone, which can only be that scatter.
 Marrowind's two areas took 314 s of processor and 290 MB for 200 s.
 
+The site of 25,800 devices ran in one air for 93 s, scored from 60 to 90 s, with a later mesh. That took 36 minutes of one core and 3.5 GB. `tools/audit.py` passed all ten records.
+
+| area | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| alone | 0.9966 | 0.9865 | 0.9981 | 0.9994 | 0.9989 | 0.9994 | 0.9988 | 0.9980 | 0.9989 | 0.9988 |
+| in one air | 0.9963 | 0.9966 | 0.9952 | 0.9983 | 0.9991 | 0.9957 | 0.9988 | 0.9952 | 0.9987 | 0.9979 |
+
+No area lost more than 0.004 by its neighbours. The second was 0.0101 better with them, just over the 0.01 that we had set for the difference.
+
 A model that had not written this used `split`, `sim` and `plan` from their help, with oddly saved files and bad input. It found only slips of wording.
