@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <numeric>
-#include <tuple>
 
 namespace punctual::mesh {
 namespace {
@@ -102,23 +101,16 @@ HopChances DelayMeter::chances(Instant now) const {
 }
 
 PathDelay HopChances::as_setbacks() const {
-    const auto from_base = [&](std::size_t base) {
-        return PathDelay::covering(edge(base), step, [&](Duration time) {
-            std::size_t bin = base;
-            while (bin + 1 < edges.size() && edge(bin + 1) <= edge(base) + time) ++bin;
-            return over[bin];
-        });
-    };
-    // Any base gives a true cover. The usual spread is cheaper in the base, and rare delays as setbacks.
-    PathDelay best = from_base(0);
-    Duration least = best.mean(step) + 2 * best.deviation(step);
-    for (std::size_t base = 1; base < edges.size() && edge(base) < least; ++base) {
-        const PathDelay other = from_base(base);
-        if (const Duration width = other.mean(step) + 2 * other.deviation(step); width < least)
-            std::tie(best, least) = std::pair(other, width);
-    }
-    best.has_drops = has_drops;
-    return best;
+    // Setbacks cover a delay closely only if most messages have none, so the base is the median of those that arrive.
+    std::size_t median = 0;
+    while (median + 1 < edges.size() && over[median] > (1 + over.back()) / 2) ++median;
+    PathDelay delay = PathDelay::covering(edge(median), step, [&](Duration time) {
+        std::size_t bin = median;
+        while (bin + 1 < edges.size() && edge(bin + 1) <= edge(median) + time) ++bin;
+        return over[bin];
+    });
+    delay.has_drops = has_drops;
+    return delay;
 }
 
 // A try is answered if both the frame and its acknowledgement arrive, and each lost acknowledgement brings a repeat.
