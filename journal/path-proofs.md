@@ -66,6 +66,7 @@ The gate that asked for 95% proved wrong, and [the bound became tight](setbacks.
 | seeds with three or more of those (the gate allows half) | 1 | 3 |
 
 So the right answer costs one flow a failover. Of the five that were read, two waited for a proof, and three had misses or warnings. The burst of probes was not built: flows that are held out although they meet q are now 1% of messages or less on most sites.
+On later code, seeds 1 to 24 are only just inside the gate: 8 have three or more late flows, and the rest have 1.19 on average, where 1.25 is allowed. Most of those are three sensors on 8 to 10 hops, which wait 20 s for a proof. Probes would help just there.
 A change further up a path that keeps both its first hop and its length still goes unseen.
 
 ## What each change gains

@@ -106,6 +106,7 @@ The flows that are not held are mostly slow, with a few dozen messages or fewer,
 | A slow sensor stays admitted while its bound fits without the margin | On those six sites, flows that chatter went from 32 to 12. But a test showed that such a bound is not always kept, so it was undone |
 | A doubt lasts while the bound is over 0.9 D, for 16 s at most (kept) | 32 to 22, with other changes to the mesh between the runs |
 | A delay of 4 to 24 cycles is a stall, and no drop (kept; one bit of news) | On lossy `hall`, the rows of status that doubt a flow of <2 s, 0.998> went from 88 to 2 |
+| A hop's base is the one with the least mean and two deviations, not its median | That was tight for one hop and loose for ten: a hop that delayed a fifth of its readings by 16 ms got that as its base. On `herd`, late flows on the seeds that the gate counts were 1.38 with it and 1.19 without. Undone; the two comparisons with Chebyshev above were made with it |
 | Links that carry commands keep close clocks, which should save 0.5 ms a hop | Share 84.7 to 84.8, and as many commands missed. Not kept |
 
 `time_to_mark.py` still passes: 96 to 100% within 2 s, and 98% or more promised under harmless loss. That was before stalls.
