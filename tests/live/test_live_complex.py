@@ -99,7 +99,7 @@ class Complex(ComplexTest):
                          {("north", "LT-9.PV"), ("east", "PT-3.PV")})
         self.assertIn("north:PT-1.PV or south:PT-1.PV or east:PT-1.PV",
                       self.punctual("watch", self.complex, "PT-1.PV", status=2))
-        self.assertIn('no area "sooth"; did you mean "south"?',
+        self.assertIn('"sooth" is not among the areas here: north, south, east',
                       self.punctual("send", self.complex, "sooth:PV-1.OUT", "1", status=2))
         self.assertIn("is a complex, but this takes one area", self.punctual("renew", self.complex, status=2))
         links = eventually(lambda: self.attempt("links", self.complex, "north:PT-1", "south:PT-2"))

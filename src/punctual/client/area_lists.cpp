@@ -27,8 +27,9 @@ std::string those_lacking(std::span<const AreaLists> areas) {
 
 std::string advice_for(std::span<const AreaLists> areas, std::string_view name) {
     if (const std::size_t colon = name.find(':'); colon != std::string_view::npos) {
+        // No likeness is offered: a client may lack the area, and another area's valve would be the wrong one.
         const std::string_view area = name.substr(0, colon);
-        return fmt::format(", and there is no area {}{}", shown(area), advice(area, names_of(areas)));
+        return fmt::format(", and {} is not among the areas here: {}", shown(area), fmt::join(names_of(areas), ", "));
     }
     std::vector<std::string_view> flows;
     for (const AreaLists& area : areas) {
@@ -50,9 +51,12 @@ std::pair<std::size_t, std::string> locate(std::span<const AreaLists> areas, std
         meanings.push_back(full_name(areas[place].name, name));
     }
     if (meanings.size() == 1) return {found, std::string(name)};
-    if (!meanings.empty())
-        throw BadInput(fmt::format("several areas have {}: write {}", shown(name), fmt::join(meanings, " or ")));
-    if (const std::string lacking = those_lacking(areas); !lacking.empty())
+    const std::string lacking = those_lacking(areas);
+    if (!meanings.empty()) {
+        throw BadInput(fmt::format("several areas have {}: write {}{}", shown(name), fmt::join(meanings, " or "),
+                                   lacking.empty() ? "" : "; there is no answer from " + lacking));
+    }
+    if (!lacking.empty())
         throw AreasLacking(
             fmt::format("no area that answers has {}, and there is no answer from {}", shown(name), lacking));
     throw BadInput(fmt::format("no area has {}{}", shown(name), advice_for(areas, name)));
