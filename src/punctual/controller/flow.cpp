@@ -9,6 +9,9 @@
 namespace punctual::control {
 namespace {
 
+// After all gateways have lost power, the mesh carries messages at once, but takes this long to be whole again. The
+// cut may not be over for the relays either, and a promise that ends at once costs budget and a long trial.
+constexpr Duration time_to_settle = 4s;
 // The promise is 10 s after opening, or 60 s after the cold start.
 constexpr Duration decision_after_opening = 9s;
 // A flow that was shed reports only every 6 s.
@@ -327,6 +330,7 @@ Cause Flow::run_trial(Lookout& lookout, Cause trouble) {
         return unproven;
     }
     if (!trial_.passed(lookout, ledger_, risk())) return trial_.failing() ? Cause::missing : Cause::on_trial;
+    if (!lookout.passed(around_.gateways.blackout_ended_at() + time_to_settle)) return Cause::on_trial;
     // Misses are counted only when news comes, so a lull in them may just be a lull in news.
     return lease_.fresh(around_.now) && up_to_date() ? Cause::none : Cause::on_trial;
 }

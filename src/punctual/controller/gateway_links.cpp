@@ -144,6 +144,8 @@ bool GatewayLinks::on_pulse(Instant now, GatewayLink& from, const wire::Pulse& p
     listening.until = as_if_near(now, answered, listening.until);
     if (now - heard_ > listening_gap) listening_since_ = now;
     if (now - answered_ > ready_lease) back_at_ = now;
+    if (back_at_ == now && answered_ != long_ago && pulse.running_for > 0s && pulse.running_for < notice)
+        blackout_ended_at_ = now;
     if (answered > answered_) heard_ = as_if_near(now, answered, heard_);
     answered_ = std::max(answered_, answered);
     if (pulse.ready && from.gave_checkpoints) answered_ready_ = std::max(answered_ready_, answered);

@@ -138,6 +138,8 @@ public:
     [[nodiscard]] Instant listening_since(Instant now, Address gateway) const;
     /// When gateways were first heard again, after a silence that was long enough to mark every flow.
     [[nodiscard]] Instant back_at() const { return back_at_; }
+    /// The last such time at which they had all restarted, and were not merely out of reach.
+    [[nodiscard]] Instant blackout_ended_at() const { return blackout_ended_at_; }
 
     [[nodiscard]] StoreWitness& witness() { return witness_; }
 
@@ -199,6 +201,7 @@ private:
     Instant heard_ = long_ago;  ///< The same, but for the delay of a long wire.
     Instant answered_ready_ = long_ago;
     Instant back_at_ = long_ago;
+    Instant blackout_ended_at_ = long_ago;
     Instant listening_since_ = never;
 };
 
