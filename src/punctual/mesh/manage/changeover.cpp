@@ -123,13 +123,6 @@ Changeover::Progress Changeover::progress_of(Instant now, const Change& change) 
                holding->second.empty_at.time_since_epoch() / Timing(view_.hardware).cycle() <
                    view_.deployment.layout().regions[*place].notice.start_cycle;
     };
-    const auto is_out_of_reach = [&](Address device) {
-        const auto cuts_it_off = [&](Address node) {
-            return view_.health.is_silent(now, node) &&
-                   view_.health.of(device).heard_at < view_.time.mapping.to_local(issued_at(change.edition));
-        };
-        return view_.health.is_silent(now, device) || std::ranges::any_of(view_.way_in_force(now, device), cuts_it_off);
-    };
     const bool goes_back = change.kind == Change::Kind::comeback;
     Progress progress;
     for (const Region& region : change.regions) {
@@ -141,7 +134,7 @@ Changeover::Progress Changeover::progress_of(Instant now, const Change& change) 
         for (const Address device : region.members.devices) {
             const std::vector<Address> way = ancestors(device, parent_of);
             // The plan in force does not serve it either, and this one may be the repair of its death.
-            if (way.empty() && change.kind == Change::Kind::next && is_out_of_reach(device)) continue;
+            if (way.empty() && change.kind == Change::Kind::next && view_.health.is_silent(now, device)) continue;
             ++progress.devices;
             if (way.empty()) continue;
             ++progress.holders;
