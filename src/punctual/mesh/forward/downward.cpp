@@ -107,7 +107,8 @@ void Downward::set_plan(const NodePlan& plan, std::span<LinkState> links) {
             if (old == before.end() || old->flow != planned.flow) return;
             for (const Way& was : old->ways) {
                 if (was.next == way.next && was.hops == way.hops)
-                    added = {&*link, way.next, way.hops, was.news, was.news_at};
+                    added = {
+                        .link = &*link, .next = way.next, .hops = way.hops, .news = was.news, .news_at = was.news_at};
             }
         };
         add(planned.way);

@@ -56,13 +56,14 @@ private:
         LinkState* link = nullptr;
         Address next{};
         std::uint8_t hops = 0;
+        /// The `hurried_bound` for this class as of `bound_at`, since slots are chosen far more often than that
+        /// changes. A relay may have 2,000 ways, so both are kept small.
+        mutable std::uint8_t q_class = 0;
+        mutable std::chrono::duration<std::uint32_t, std::micro> bound{};
         WayDownNews news;
         Instant news_at = Instant::min();
         Instant sent_at = Instant::min();  ///< When it last took a command.
-        /// For a command that can't wait, as last worked out. Slots are chosen far more often than that changes.
-        mutable Duration bound{};
         mutable Instant bound_at = Instant::min();
-        mutable std::uint8_t q_class = 0;
     };
     struct Route {
         Few<Way, 2> ways;
