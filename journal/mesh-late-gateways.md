@@ -26,7 +26,8 @@ Delivery was and is the longest stretch. Smaller parts, a limit on the pieces in
 | Start 4 s after 88% | not measured alone. It keeps the wait where the last parts are quick | |
 | Marked flows are tried anew when the gateway first carries | +0.013, and none worse | four pairs that are alike until then |
 | The gateway listens to every device's beacon while it probes | not measured alone. It knew 9 to 19 links a radio, where its peers know 30, and once got only two children | |
-| It listens for 3 s more before it probes | +0.004 in two sets of eight runs. It finds 32 links, and the plan is 3 s later. Dropped | |
+| It listens for 3 s more before it probes | +0.004 in two sets of eight runs. It finds 32 links, and the plan is 3 s later | |
+| On `works`, it listens for 4.2 s and probes for 2.2 s. Both times now grow with the plant | 7 children for its cell in place of 3. After the switch 0.96 are on time, where 0.87 were | one run each |
 | Pieces that fail in their slots do not contend | -0.03 on two runs. Dropped | |
 
 Pardons end 9 s after the gateway answers, because `relapsing` counts marks from 10 s after a change. So the new trial clears no mark, and leaves out flows that can't afford another failure.
@@ -45,11 +46,15 @@ Layout 1, one run each. The columns are the promised share of the late gateway's
 
 On one radio, delivery halves what the two gateways carry while it lasts.
 
+`works` had 0.771 and 0.762 with a late gateway before the longer survey, and 0.945 and 0.896 in a power dip. With the longer survey the first is 0.799 and 0.809, and its plan starts 43 s after the power.
+
 ## Marrowind's `herd` is no problem of return
 
 It still has 0.735 and 0.911. The gateway's cell is back 6 s after its power, and whole 6 s later. All the rest goes while it is dead: the share stays at 0.52 for that minute, and 0.40 is on standby paths that are too slow for their deadlines.
 
 ## What stands in the way
+
+**The switch costs the new cell commands for 2 s,** on about 15 seeds of 20 on the pilot. Pieces for hops of the old plan go on contending, and some relays lack their new neighbours' clocks.
 
 **Delivery itself costs the flows.** On `skid`, messages on time fall from 0.87 to 0.65 for the 15 s that it takes, and the promised share from 0.7 to 0.3. Valves spend their budgets then, so a tenth of the share is still out a minute later.
 The two running gateways are overloaded, and so are the windows of their trunks: one had 22 of 176 contending tries acknowledged. The cost follows the number of tries, whatever the pace.

@@ -39,6 +39,10 @@ A story's valve failed safe a second time on 4 seeds of 30, just after its comma
 - **The cause:** a relay that has just taken a command acknowledges with news of the way *down*. So its valve never heard that the way up was open again, believed the old news for 4 s, and closed its windows as a stranded device.
   Counting news of the way down as such word left 2 seeds of 60, since most acknowledgements have no body at all. A relay whose way has reopened now says so in each of them for 1.5 s, which left none of 80.
 
+**A quick return can be too quick.** In `time-source-loop`, the first relays lose power 3 s after the gateways are back. The mesh used to be still forming then. Now flows had just been admitted, and a further outage spent the valves' budgets:
+23 of 122 seeds were wrong, against one in 40. So after a blackout the controller promises nothing for 4 s, which is about what the mesh takes to be whole. Messages are carried meanwhile. That leaves 3 seeds of 100.
+The figures above were taken before this wait, which costs up to 0.09 of those 30 s. Relays that fail 5 s after the return would cost as much as before it.
+
 ## The trial
 
 A second model tried nine cases on the pilot, after the change had landed: cuts of 0.3 to 30 s, staggered returns, an empty disk, a cut just after a standby plan or a patch, a third of the devices off too, and two cuts running.
