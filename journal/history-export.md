@@ -11,6 +11,21 @@ After each segment a gateway rests three times as long as its thread was busy, a
 
 A few named flows still go through the stores' index, which is quicker for one flow of a week. So does the audit trail, whose copies may be hours apart.
 
+## Speed
+
+`tools/time_history.py` on an idle 32-core EPYC, old and new in turn, three runs each. Three gateways without radios or other clients each hold the same 2.3 million readings of 1,290 flows. The old runs were stopped after 10 s.
+
+| | c12b1956 | d36eb2ae | d36eb2ae, 9.4 million rows |
+|---|---|---|---|
+| `--kind readings`, rows/s | 27,100 to 32,500 | 695,000 to 771,000 | 665,000 to 805,000 |
+| the same with `--json` | 27,100 to 30,900 | 621,000 to 714,000 | 639,000 to 807,000 |
+| `--kind status`, of which the stores have none | unfinished | 0.62 to 0.72 s | 2.1 to 2.7 s |
+| the client's memory for CSV, MB | 37 | 78 to 82 | 80 to 83 |
+| the busiest gateway's thread, with all its other work | 29 to 47% | 26 to 30% | 28 to 31% |
+
+The client takes 2.2 µs of processor a row, on two threads. In a profile, 42% of that is the window's trees and queue, which miss the cache, and most of the rest makes the text. So the window is the next limit, and then the gateways' quarter.
+The gains of the direct writing of lines and of the second thread were not measured apart. Nor was an export timed beside a plant in an alarm.
+
 ## The cursor
 
 | option | why not |
@@ -33,6 +48,8 @@ A batch that is new and older than the cursor's time is late. Its surroundings a
 - **A step between a command and its receipt** printed the command twice. A row that is stored just after a step now waits 3 s, and gives way to a distant row of its group.
 - **A batch that only a cut-off gateway had** was lost if the follower had fetched it, died, and resumed without that gateway. A cursor now leaves out the batches of which no row is out.
 - **Gateways whose clocks differed by 45 s** dated receipts 45 s early, with an uncertainty of 91 s, and their commands were printed twice. Such a row now has its surroundings read at the middle and the end of its interval too.
+
+A model that had not written this followed three live areas from the manual, through five kills of the follower, a gateway's and an area's. Its 2,685 rows had no gap or repeat. It found that a loop across areas was refused as ambiguous.
 
 ## Limits
 

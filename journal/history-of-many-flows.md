@@ -8,4 +8,4 @@ We suspected that it held up the gateways' loops, or timed out into a short answ
 | 2,602 | 17 s | 0 | 338 of 338 | 68 ms |
 | 20,002 | 346 s | 0 | 6,929 of 6,929 | 66 ms |
 
-Both exited 0, and no gateway changed its state. A gateway takes one segment at a time into its loop. Nothing was changed. One request for all flows would be the cure for the time.
+Both exited 0, and no gateway changed its state. A gateway takes one segment at a time into its loop. Nothing was changed. One request for all flows would be the cure for the time, and [has since been made](history-export.md).
