@@ -18,10 +18,13 @@ In one of them, five whole plans were issued in 105 s and none started.
 | A large plan that has stalled starts undelivered only after 60 s, not 12 | Such a start took Marrowind with two radios from 0.80 on time to 0.45 |
 | So does a small one that fewer than half hold, unless it is urgent | In one swarm seed, a plan that no device held replaced one that worked, and flows were stuck. Its gain over many seeds was not measured |
 
-## Wrong guess
+## Wrong guesses
 
 **That no plan on its way need ever be dropped.** One that was made just before most channels were jammed was patched again and again, and then started on those channels. In `channels-jammed-later`,
 8 of 108 seeds kept the valves under 0.8. Such a plan is now dropped, and 4 of 100 do, against 2 of 100 at c12b1956 and 6 just before this design.
+
+**That a plan need not wait for the devices behind a silent relay.** In a jam that relay lives, and plans started as they were issued, with 1 of 16 devices holding them. That rule was taken out.
+The counts above are from before that.
 
 ## Even loss
 

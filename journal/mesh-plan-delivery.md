@@ -41,6 +41,9 @@ So the longest stretch was delivery, everywhere but on the sites of the first ro
 | The same while a gateway's traffic is above its usual level (`Surge`) | `works` 2 sent 100 pieces a second through its alarm from each gateway, and now sends 4. On time in that alarm: 0.963 on an earlier build, and 0.98 |
 | A notice contends after 5 cycles, and the top of a tree tries for 45 | See below |
 
+Standby pieces also wait for 3 s after a plan's start. In one seed of `late-gateway` they began just as a relay that was late started its part, and its valves missed every command for a second.
+The wait cures that seed, but on 12 seeds of a shorter form the returned cell misses as many commands as before (270 against 269). Pieces that still contend after the switch, and missing clocks, cost more there.
+
 Marrowind with eight radios now holds 98% or more of each standby plan at 60 s. `works` holds 50 to 98%, and Marrowind with two radios 0 to 55%.
 
 ## The bystander

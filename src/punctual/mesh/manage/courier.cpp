@@ -12,6 +12,8 @@ namespace {
 constexpr int retry_gap = 30;
 constexpr int most_retry_doublings = 5;
 constexpr int tries_for_a_doubling = 3;
+/// After a plan's start, relays that were late for it ask for their neighbours' clocks, and pieces would hold that up.
+constexpr int settling_cycles = 90;
 /// Without a plan, the first relays must receive a piece and send it on, and they contend with each other. So a
 /// gateway's radio sends for this share of its time, and more radios than these only crowd the same relays.
 constexpr double contending_share = 0.55;
@@ -255,7 +257,7 @@ bool Courier::is_settled(Instant now, Address device) const {
     const std::optional<std::size_t> region = view_.deployment.region_of(device);
     const auto is_current = [&](Address node) { return node == view_.self || view_.is_current(node); };
     return region &&
-           view_.cycle_at(now) >= view_.deployment.layout().regions[*region].notice.start_cycle + retry_gap / 2 &&
+           view_.cycle_at(now) >= view_.deployment.layout().regions[*region].notice.start_cycle + settling_cycles &&
            is_current(device) && std::ranges::all_of(view_.way_in_force(now, device), is_current);
 }
 
