@@ -37,6 +37,9 @@ They harm crowded air, and relays that pass commands on. `plans_for_loss` leaves
 
 Four windows for six gave 0.004 less. In the end the windows got the same rule as the appointments, since commands missed more often beside them. That gave 0.93, 0.75 and 0.73 on Marrowind and the two `works`.
 
+At first the rule doubled any number of appointments. That displaced the windows of readings with 40 to 80 ms, and `test_largest_alarm` failed.
+Sixteen such small plants held 15.25 of their 16 loops. With two appointments at most for loss's sake they hold 15.5, as they did before.
+
 **The costs.** A clean cut of `works` sends 16 to 19% more frames, and parts of plans are longer.
 
 **What is left.** On `works` the first ring is 70 to 88% busy, so it has no time for second appointments. `yard` has deadlines of 240 ms, and gets nothing from this.

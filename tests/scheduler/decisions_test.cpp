@@ -73,6 +73,7 @@ TEST(MakePlan, ReadingsThatCannotWaitOutLossGetTwoAppointmentsUnlessCommandsNeed
     EXPECT_EQ(appointments(120ms, false), 2);
     EXPECT_EQ(appointments(500ms, false), 1);
     EXPECT_EQ(appointments(120ms, true), 1);
+    EXPECT_EQ(appointments(60ms, false), 2);
 }
 
 TEST(MakePlan, AShortDeadlineGetsMoreChancesInACycle) {

@@ -160,7 +160,8 @@ private:
     /// How many appointments a child should have for its deadlines' sake.
     [[nodiscard]] int turns_of(RadioIndex child) const {
         const int turns = turns_for(draft_.radios[child].needs.deadline, sizes_);
-        return plans_for_loss(draft_, child) ? 2 * turns : turns;
+        // Still more would displace the windows, which readings with a shorter deadline need for their retries.
+        return plans_for_loss(draft_, child) ? std::max(turns, 2) : turns;
     }
 
     [[nodiscard]] double usable_bits(const Share& share) const {

@@ -7,7 +7,7 @@ namespace punctual::mesh::scheduler {
 /// Whether the region is so small that its links, and not its air, limit what it carries.
 bool has_time_to_spare(const Draft& draft);
 
-/// Whether a device's link to its parent gets twice its appointments, and windows for retries. That takes readings that
+/// Whether a device's link to its parent gets a second appointment, and windows for retries. That takes readings that
 /// can't wait a cycle for each failure, and air and time that neither commands nor other readings need. It costs a
 /// clean plant nothing, so it does not wait for loss to be measured (journal/mesh-plans-for-loss.md).
 bool plans_for_loss(const Draft& draft, RadioIndex device);
