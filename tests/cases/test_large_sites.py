@@ -1,4 +1,4 @@
-"""Open bugs that only whole generated sites show. Any run that breaks a promise fails its test."""
+"""Bugs that only whole generated sites show. Any run that breaks a promise fails its test."""
 import sys
 import tomllib
 from collections.abc import Callable
@@ -45,12 +45,12 @@ class Hall(Site):
 class Works(Site):
     kind = "works"
 
-    def test_known_issue_a_calm_plant_promises_what_arrives_on_time(self) -> None:
+    def test_a_calm_plant_promises_what_arrives_on_time(self) -> None:
         two_radios = "--set=radio.gateway_radios=2"
         self.write([])
         expect_on_most_seeds(self.play(on_time_share, two_radios), Gate(1), right=above(0.98))
-        expect_on_some_seeds(self.play(lambda report: on_time_share(report) - share(report), two_radios),
-                             Gate(1, most_wrong=1), right=below(0.02), at_worst=below(0.15), search_to=4)
+        expect_on_most_seeds(self.play(lambda report: on_time_share(report) - share(report), two_radios), Gate(1),
+                             right=below(0.02))
 
     def test_known_issue_most_messages_are_promised_if_a_tenth_of_all_frames_is_lost(self) -> None:
         self.write([{"type": "loss", "at_s": 0, "drop": 0.1}])
