@@ -299,7 +299,9 @@ void Downward::measure(Instant now, LinkState& link, const Queued& item, std::op
     link.best_priority = std::min(link.best_priority, priority);
     const Duration gap = retry_gap(link.plan, clock_.timing, bytes_for(data_overhead_bits + item.bits));
     // One that has expired would have needed another try at least.
-    const Duration tries = (last_try ? now - *last_try : gap) + std::max(item.tries - 1, 0) * gap;
+    Duration tries = (last_try ? now - *last_try : gap) + std::max(item.tries - 1, 0) * gap;
+    // A try that never began, as when this node was still acknowledging, costs less than one that failed.
+    if (last_try) tries = std::min(tries, now - std::min(item.planned_arrival, *last_try));
     const Duration served = std::min(item.planned_arrival, now) - item.arrived + tries;
     const bool went_last = item.unfit || !item.has_fitted();
     const Duration whole = went_last ? now - item.arrived + (last_try ? 0us : clock_.timing.cycle()) : served;
