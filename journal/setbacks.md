@@ -107,6 +107,7 @@ The flows that are not held are mostly slow, with a few dozen messages or fewer,
 | A doubt lasts while the bound is over 0.9 D, for 16 s at most (kept) | 32 to 22, with other changes to the mesh between the runs |
 | A delay of 4 to 24 cycles is a stall, and no drop (kept; one bit of news) | On lossy `hall`, the rows of status that doubt a flow of <2 s, 0.998> went from 88 to 2 |
 | A hop's base is the one with the least mean and two deviations, not its median | That was tight for one hop and loose for ten: a hop that delayed a fifth of its readings by 16 ms got that as its base. On `herd`, late flows on the seeds that the gate counts were 1.38 with it and 1.19 without. Undone; the two comparisons with Chebyshev above were made with it |
+| A command's tries count for no longer than they took (kept) | A relay that is still giving a long acknowledgement misses its next window, and that counted as a failed try. The prior of the short record had hidden it. On a quiet path of ten hops the bound was 53 ms for a true 40, and the valve had 88% on time, not 100%. The figures for commands above are from before this |
 | Links that carry commands keep close clocks, which should save 0.5 ms a hop | Share 84.7 to 84.8, and as many commands missed. Not kept |
 
 `time_to_mark.py` still passes: 96 to 100% within 2 s, and 98% or more promised under harmless loss. That was before stalls.
