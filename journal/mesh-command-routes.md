@@ -30,7 +30,7 @@ The first is kept since it is what senders now do. The old figure made a full ga
 | A slow route's time weighs up to four times as much | It also discounts weak links. Seven sites' priority 0 went from 0.863 to 0.851 |
 | The tree's first routes pay a quarter for busy relays | 0.853 on the same sites, and 0.025 less of the share |
 | A relay of many commands gets no second appointment, and the tree is not told | Priority 0 on the four hard cuts was 0.87, 0.96, 0.88 and 0.41 |
-| Fewer first hops, so that more commands share a frame | Their relays are deaf for longer. Skids with one radio missed 11% of their commands, for about 7% |
+| Fewer first hops, so that more commands share a frame | Their relays are deaf for longer. Two skids with one radio and three slots missed 18% and 6% of their commands, for 13% and 4% |
 
 ## What is left
 
