@@ -51,4 +51,5 @@ No promise broke. From 66 to 87% were on time in the first 2 s, and all flows we
 ## Limits
 
 - If every disk is older than the plan that the devices run, the gateways resume the wrong one. With all three of the pilot's disks set back by 30 s, patches and new plans mended that in 40 s. The fault model allows one such disk.
-- A restart of the gateways no longer brings a new survey. That takes a restart of the devices too.
+- A restart of the gateways no longer brings a new survey. That takes a restart of the devices too. So a poor survey now outlasts a blackout.
+  In one of 185 seeds of `time-source-loop`, links kept breaking for the last 200 s, and the share was 0.51 and the valves' 0.12. Network time was sound. The survey of the first restart, taken while the first relays were off, is the likely cause; that was not shown.
