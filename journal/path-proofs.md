@@ -67,6 +67,7 @@ The gate that asked for 95% proved wrong, and [the bound became tight](setbacks.
 
 So the right answer costs one flow a failover. Of the five that were read, two waited for a proof, and three had misses or warnings. The burst of probes was not built: flows that are held out although they meet q are now 1% of messages or less on most sites.
 On later code, seeds 1 to 24 are only just inside the gate: 8 have three or more late flows, and the rest have 1.19 on average, where 1.25 is allowed. Most of those are three sensors on 8 to 10 hops, which wait 20 s for a proof. Probes would help just there.
+Two later draws gave 1.20 and 1.42, so the gate fails on some. Of 13 such waits that were traced, 7 were of sensors that went on to miss 7 to 20% of their readings, so about half of these marks are right.
 A change further up a path that keeps both its first hop and its length still goes unseen.
 
 ## What each change gains
