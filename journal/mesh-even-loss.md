@@ -104,6 +104,11 @@ With trying eight messages for a frame's last room in place of three, that took 
 
 Receipts still repeat their command's payload. On skids they are most of the bits that go up.
 
+## Keeping second appointments alive
+
+The planner's second appointments each sent an empty frame every fourth cycle. That took control from 10.3% of the air to 11.8% on a third of Marrowind.
+Where a link has several, each now rests for five cycles, which gives 10.6 to 10.9%. Eight lossy runs had a mean share of 92.2 for 93.0, and one `yard` moves by 4 from seed to seed.
+
 ## On other layouts
 
 Twelve layouts that had not been run: four lossy, three overloaded and five of `any`. One build played the old and the new rules for probes, for a full hop and for an overload's onset.

@@ -14,6 +14,8 @@ namespace punctual::mesh {
 inline constexpr Cycle most_resting_cycles = 3;
 /// A rest, and then four tries.
 inline constexpr Cycle cycles_before_search = most_resting_cycles + 4;
+/// Several appointments watch their link together, so each may rest until two tries are left.
+inline constexpr Cycle most_shared_resting_cycles = cycles_before_search - 2;
 
 /// What one end knows.
 class AgreedChannel {
@@ -56,8 +58,11 @@ public:
         if (acknowledged) agreed_.agree(cycle, choice.next);
     }
     [[nodiscard]] bool has_failed() const { return failed_; }
-    /// The last cycle that may be left unused.
-    [[nodiscard]] Cycle rests_until() const { return agreed_.last_crossing() + (failed_ ? 0 : most_resting_cycles); }
+    /// The last cycle that may be left unused, on a link with so many appointments.
+    [[nodiscard]] Cycle rests_until(std::size_t appointments) const {
+        const Cycle rest = appointments > 1 ? most_shared_resting_cycles : most_resting_cycles;
+        return agreed_.last_crossing() + (failed_ ? 0 : rest);
+    }
 
 private:
     static constexpr Cycle rounds_per_lead = 4;

@@ -73,7 +73,7 @@ std::optional<Slot> Upward::choose_appointment(Instant now, Instant from, bool h
         const bool is_light =
             !hurry && waiting_bits() <= fitted_.resting_fill * static_cast<double>(byte_bits * slot.body_bytes);
         const bool wants_news = !link->plan.gateway && now > link->news_at + stale_news;
-        while (is_light && slot.cycle <= link->appointments[index].search.rests_until() &&
+        while (is_light && slot.cycle <= link->appointments[index].search.rests_until(link->appointments.size()) &&
                !(wants_news && is_news_cycle(link->plan.neighbour, slot.cycle)) &&
                std::ranges::all_of(queue_.items(), can_wait))
             slot = ways_.appointment_slot(index, clock_.turn(start, slot.cycle + 1));
