@@ -52,6 +52,19 @@ On one radio, delivery halves what the two gateways carry while it lasts.
 
 It still has 0.735 and 0.911. The gateway's cell is back 6 s after its power, and whole 6 s later. All the rest goes while it is dead: the share stays at 0.52 for that minute, and 0.40 is on standby paths that are too slow for their deadlines.
 
+## On a draw that nothing was tuned on
+
+Draw 23, the `upset` rows of three plants, one run each. From c12b1956 to main of 07:30, so every helper's changes are in it.
+
+| Promised share | late gateway | power dip |
+|---|---|---|
+| `hall` | 0.908 to 0.919 | 0.903 to 0.948 |
+| `yard` | 0.752 to 0.823 | 0.940 to 0.949 |
+| `skid` | 0.688 to 0.702 | 0.889 to 0.923 |
+
+The mean share rose from 0.846 to 0.877, and priority 0 from 0.877 to 0.894. **Loops held fell from 0.568 to 0.456,** and that is not traced.
+Priority 0 fell in two rows: `skid`'s late gateway (0.757 to 0.726) and `yard`'s dip (0.927 to 0.910). Four rows of six still miss the goal. No promise was broken.
+
 ## What stands in the way
 
 **The switch costs the new cell commands for 2 s,** on about 15 seeds of 20 on the pilot. Pieces for hops of the old plan go on contending, and some relays lack their new neighbours' clocks.
