@@ -70,6 +70,12 @@ On later code, seeds 1 to 24 are only just inside the gate: 8 have three or more
 Two later draws gave 1.20 and 1.42, so the gate fails on some. Of 13 such waits that were traced, 7 were of sensors that went on to miss 7 to 20% of their readings, so about half of these marks are right.
 A change further up a path that keeps both its first hop and its length still goes unseen.
 
+### Until the first miss
+
+The strict rule then failed that gate on main, at 1.35. A count that left out flows which really miss q would have passed, but a second reader, a model, found it looser, so the test stayed as it was.
+The proof now stands on a new path until the first miss or mark there. On the same 24 seeds, four have three or more late flows where seven had, and the rest have 0.2 on average.
+It costs a sensor on a bad path one promised miss, where probation cost two and the strict rule none. So the known issue is back, narrower. Probes that prove a path within 5 s would close it.
+
 ## What each change gains
 
 Promised share on the pilot, on seeds 1, 2 and 3. In the first column a tenth of all frames is lost, and its 22 sensors at 1 s have D = 45 ms, which is near their bounds.

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/bench.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::controller_test::path_proof_test {
 namespace {
@@ -76,10 +77,19 @@ TEST_P(PathProofs, OneThatWasEarnedUnderAFittingBoundHoldsOnTheSamePath) {
     EXPECT_THAT(seat.marks(pressure), IsEmpty());
 }
 
-TEST_P(PathProofs, AProofEndsWithItsPath) {
+TEST_P(PathProofs, KnownIssueAProofFollowsItsSensorToANewPathUntilTheFirstMiss) {
     const Seat& seat = add({pressure});
     readings(100, fitting);
-    heartbeats(1, longer);
+    heartbeats(3, longer);
+    expect_known_issue(seat.state(pressure), {.right = FlowState::degraded, .at_worst = FlowState::admitted});
+}
+
+TEST_P(PathProofs, TheFirstMissEndsAProofOnANewPath) {
+    const Seat& seat = add({pressure});
+    readings(100, fitting);
+    readings(5, longer);
+    EXPECT_THAT(seat.marks(pressure), IsEmpty());
+    readings(1, longer, 200ms);
     ASSERT_EQ(seat.marks(pressure).size(), 1);
     EXPECT_EQ(seat.marks(pressure).front().cause, Cause::path_too_slow);
     readings(19, longer);

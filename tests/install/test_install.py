@@ -117,7 +117,9 @@ class Installed(ProgramTest):
             now = list(map(json.loads, self.punctual("history", "--kind", kind, "--json", *reader).splitlines()))
             for row in now:
                 row.pop("quality", None)  # That release did not print it.
-            self.assertEqual([row for row in now if row in before], before)
+            # It printed flow by flow, where rows now come in order of time. Each flow's own order must be the same.
+            self.assertEqual(*(sorted((row for row in rows if row in before), key=lambda row: row["flow"])
+                               for rows in (now, before)))
         self.assertEqual(*(
             [(row["flow"], row["unit"], row["value_address"]) for row in csv.DictReader(table.splitlines())]
             for table in (self.punctual("modbus", "--map", *reader), (self.scratch / "registers.csv").read_text())))

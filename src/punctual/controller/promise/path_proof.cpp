@@ -10,6 +10,7 @@ void PathProof::set_terms(const FlowSpec& spec, bool admitted) {
     const std::int64_t needed = std::llround(1 / (1 - spec.q));
     if (spec.deadline < deadline_ || needed > needed_) {
         former_ = {};
+        is_lent_ = false;
         if (!admitted) present_ = {present_.path};
     }
     deadline_ = spec.deadline;
@@ -21,6 +22,7 @@ void PathProof::on_report(const PathReport& report, Serial next_serial) {
     const Path path{report.via, report.hops};
     if (present_.path == path) return;
     if (present_.path) {
+        is_lent_ = holds();
         std::swap(present_, former_);
         if (present_.path != path) present_ = {path};
         present_from_ = next_serial;
@@ -43,9 +45,15 @@ void PathProof::missed(std::int64_t readings, Serial last) {
     const Serial on_present = last >= present_from_ ? last - present_from_ + 1 : 0;
     const auto here = static_cast<std::int64_t>(std::min(static_cast<Serial>(readings), on_present));
     charge(present_, here);
+    if (here > 0) is_lent_ = false;
     // Before the first report, a miss may have been on the path of an inherited count.
     charge(former_, present_.path ? readings - here : readings);
     former_.holds = former_.readings >= needed_;
+}
+
+void PathProof::on_mark() {
+    present_.holds = present_.readings >= needed_;
+    is_lent_ = false;
 }
 
 std::optional<SavedProof> PathProof::saved() const {

@@ -22,7 +22,8 @@ struct SavedProof {
 ///
 /// That takes 1 / (1 - q) readings on time, and each miss takes as many off the count. A mark ends the proof if misses
 /// have brought the count below that. A count belongs to its path, which is known by its first hop and its length. The
-/// last path's is kept too, since a sensor comes back from a detour (journal/path-proofs.md).
+/// last path's is kept too, since a sensor comes back from a detour. On a new path, the old proof stands until
+/// the first miss or mark (journal/path-proofs.md).
 class PathProof {
 public:
     /// A harder <D, q> needs a new proof, unless the flow is `admitted`: its delays have then shown that it meets that.
@@ -32,9 +33,9 @@ public:
     void on_time(Serial serial);
     /// So many readings missed, of which the last has this serial.
     void missed(std::int64_t readings, Serial last);
-    void on_mark() { present_.holds = present_.readings >= needed_; }
+    void on_mark();
 
-    [[nodiscard]] bool holds() const { return present_.holds; }
+    [[nodiscard]] bool holds() const { return present_.holds || is_lent_; }
     [[nodiscard]] std::int64_t needed() const { return needed_; }
     /// How many more readings must be on time.
     [[nodiscard]] std::int64_t lacking() const { return holds() ? 0 : needed_ - present_.readings; }
@@ -64,6 +65,7 @@ private:
     Count present_;
     Count former_;
     Serial present_from_ = 0;
+    bool is_lent_ = false;  ///< An earlier path's proof stands for the present one, which has had no miss or mark.
 };
 
 }  // namespace punctual::control
