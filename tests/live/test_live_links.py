@@ -44,7 +44,8 @@ class WithNoController(SpreadTest):
 class Links(LiveTest):
     def planned(self) -> dict[str, Any] | None:
         devices = {each["device"]: each for each in self.attempt("links", "--state", self.scratch / "state")}
-        return devices if all(each["plan"] == "confirmed" for each in devices.values()) else None
+        # A device confirms its part before the plan starts, and has a parent only from then on.
+        return devices if all(each["plan"] == "confirmed" and each["parent"] for each in devices.values()) else None
 
     def test_the_one_way_is_shown_beforehand_and_its_loss_is_one_notice(self) -> None:
         for name, text in ("plant.toml", RADIO), ("devices.csv", DEVICES), ("flows.csv", FLOWS):
