@@ -24,7 +24,7 @@ In one of them, five whole plans were issued in 105 s and none started.
 8 of 108 seeds kept the valves under 0.8. Such a plan is now dropped, and 4 of 100 do, against 2 of 100 at c12b1956 and 6 just before this design.
 
 **That a plan need not wait for the devices behind a silent relay.** In a jam that relay lives, and plans started as they were issued, with 1 of 16 devices holding them. That rule was taken out.
-The counts above are from before that.
+The counts above are from before that. Afterwards 6 of 148 seeds were under 0.8, and the worst had 0.59 in place of 0.08.
 
 ## Even loss
 
