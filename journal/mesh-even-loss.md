@@ -61,7 +61,7 @@ Eight overloaded sites, one of them lossy:
 | that, and lateness may take 15% off (40% before) | 66.1 | 76.0 | 88.4 |
 | 92% and 85%, with rates averaged over 1.2 s, not 0.4 s | 63.0 | 72.4 | 88.0 |
 
-97% and 90% were kept, since at 93% a model hop took back more than it had room for. Counting on 125% raised what is on time by 3 points, and lowered the share.
+97% and 90% were tried in the product, since at 93% a model hop took back more than it had room for. Counting on 125% raised what is on time by 3 points, and lowered the share.
 On a lossy third of Marrowind with two radios, the rule for lateness had been the collapse: without it, 72% were on time, for 58%.
 
 A hop also learns how much a frame holds from frames that are not full, since one that sheds too much has no others (about 1 point, within the noise).
@@ -69,6 +69,9 @@ A hop also learns how much a frame holds from frames that are not full, since on
 **Fuller hops showed two faults of priority.**
 - A full queue kept every heartbeat and late reading, and dropped valves' receipts. With one radio, priority 0 fell from 1.00 to 0.68. A proof now has a bit that says whether it is vital.
 - Flows at the edge of a full relay are marked and readmitted often. Grants told them so five times a second, since the gateway was idle, and spoiled that relay's slots. `priority-inversion` was wrong on 12 seeds of 144. States are now as scarce as at a busy gateway while any flow is shed, and it was wrong on 2 of 72.
+
+**The old shares are back** (92%, 85%, and up to 40% off for lateness). With the new ones `priority-inversion` was still wrong on 8 seeds of 180, and with the old on 2. Taking back only the first two gave 6.
+That gives up the gains of this section's table, and part of those under "On other layouts" and at Marrowind's peak. The next thing to try is the milder rule for lateness only on links whose usual loss is high.
 
 ## An overload's first second
 

@@ -7,11 +7,11 @@
 namespace punctual::mesh {
 namespace {
 
-/// The share of its capacity that a hop fills. The level follows the low points of a noisy estimate, which leaves more
-/// room for the backlog after a failed try.
-constexpr double full = 0.97;
+/// The share of its capacity that a hop fills. The rest drains the backlog that a failed try leaves. More would shed
+/// fewer flows, and cost the relay's valves commands (journal/mesh-even-loss.md).
+constexpr double full = 0.92;
 /// It takes ranks back only up to this share, so that chance does not move the level.
-constexpr double roomy = 0.9;
+constexpr double roomy = 0.85;
 constexpr double crowded = 0.5;
 /// No queue can hold a burst of this much, so it is shed at once.
 constexpr double flooded = 1.4;
@@ -26,9 +26,9 @@ constexpr Duration time_to_shed = 700ms;
 constexpr double tolerated_loss = 0.02;
 /// Short deadlines can't bear the queues of a hop that is nearly full. While the ranks that fit lose more than this
 /// share of the capacity, each second takes the surplus off it, down to `least_timely_share`. Further shedding would
-/// hardly shorten a queue, and on a lossy hop most lateness comes from retries.
+/// hardly shorten a queue.
 constexpr double tolerated_lateness = 0.015;
-constexpr double least_timely_share = 0.85;
+constexpr double least_timely_share = 0.6;
 constexpr Duration time_to_recover = 1s;
 /// For a higher level to reach a source, and for its readings to come again.
 constexpr Duration time_to_return = 3s;
