@@ -118,7 +118,7 @@ class Installed(ProgramTest):
             for row in now:
                 row.pop("quality", None)  # That release did not print it.
             # It printed flow by flow, where rows now come in order of time. Each flow's own order must be the same.
-            self.assertEqual(*(sorted((row for row in rows if row in before), key=lambda row: row["flow"])
+            self.assertEqual(*(sorted((row for row in rows if row in before), key=lambda row: str(row["flow"]))
                                for rows in (now, before)))
         self.assertEqual(*(
             [(row["flow"], row["unit"], row["value_address"]) for row in csv.DictReader(table.splitlines())]

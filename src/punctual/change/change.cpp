@@ -499,7 +499,9 @@ void Change::change_gateways(Duration watch, Outcome& outcome) {
         !running_.membership.change) {
         // An earlier run may have been cut short after its last step.
         const NextStep next = next_step(known_.directory, wanted, administrator_.reports());
-        if (const auto* finished = std::get_if<Finished>(&next); finished != nullptr && finished->copies_made)
+        const auto* finished = std::get_if<Finished>(&next);
+        const auto* waiting = std::get_if<Waiting>(&next);
+        if ((finished != nullptr && finished->copies_made) || (waiting != nullptr && waiting->copies_made))
             set_aside_departed(state_, known_.directory);
         return;
     }
@@ -543,7 +545,7 @@ void Change::change_gateways(Duration watch, Outcome& outcome) {
             keep_gateway(stranded->gateway,
                          fmt::format("no other gateway can serve {}", fmt::join(stranded->devices, ", ")));
         } else {
-            const auto& [reason, cure, is_for_operator] = std::get<Waiting>(next);
+            const auto& [reason, cure, is_for_operator, copies_made] = std::get<Waiting>(next);
             const Duration waited = net::machine_now() - stepped_at;
             if (waited > worth_saying && said.insert(reason).second) options_.say("Waiting for " + reason);
             if (waited < options_.wait && !is_for_operator && !trial_.interrupted()) continue;

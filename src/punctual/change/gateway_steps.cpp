@@ -108,7 +108,7 @@ NextStep Judge::begin() {
     for (const DeviceEntry& node : in_force_.devices) {
         if (node.role != Role::gateway || !wanted_.contains(node.name)) continue;
         if (std::ranges::count(progress_of(node.name).cells, node.address) == 0)
-            return Waiting{fmt::format("the mesh to give {} a cell", node.name)};
+            return Waiting{.reason = fmt::format("the mesh to give {} a cell", node.name), .copies_made = true};
     }
     for (const std::string& gateway : listed) {
         if (!wanted_.contains(gateway)) return GatewayStep{gateway, leaving};

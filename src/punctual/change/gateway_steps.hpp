@@ -27,6 +27,7 @@ struct Waiting {
     std::string reason;            ///< It follows "waiting for".
     std::string cure;              ///< Sentences that say how to do without a gateway that does not answer.
     bool is_for_operator = false;  ///< Waiting longer is of no use, and a pause of a gateway might pass for consent.
+    bool copies_made = false;      ///< As in `Finished`: only the mesh is awaited.
 };
 
 /// These devices can reach no gateway but the one that is leaving.
