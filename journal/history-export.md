@@ -51,6 +51,9 @@ A batch that is new and older than the cursor's time is late. Its surroundings a
 
 A model that had not written this followed three live areas from the manual, through five kills of the follower, a gateway's and an area's. Its 2,685 rows had no gap or repeat. It found that a loop across areas was refused as ambiguous.
 
+The live test that compares an export with each flow's own query failed on 12 of 96 runs on a loaded machine. Two gateways had dated one fail-safe action 3 ms apart, both truly. The scan gave the earlier copy, and the query the one that it met first.
+Now the query gives the earlier one too, and the unchanged test failed on 0 of 144.
+
 ## Limits
 
 - A valve reports a fail-safe action until that is confirmed. The copies may be far apart, after a step of the clocks, or the first may have gone with its disk. A scan remembers each valve's last 256, but a cursor does not, so a follower that resumes in between prints the action twice. Each case arose once in 27 swarm trials, whose test allows for it.

@@ -180,6 +180,23 @@ TEST(History, HasACommandOnceThoughAGatewayLabelledACopy) {
     }
 }
 
+TEST(History, GivesTheEarlierDateOfTwoCopiesWhicheverComesFirst) {
+    for (const wire::RowKind kind : {wire::RowKind::arrival, wire::RowKind::fail_safe}) {
+        const wire::HistoryRow early{valve, kind, 7, UtcTime{1h}, 12ms, {1, 2, 3, 4}};
+        const wire::HistoryRow late{valve, kind, 7, UtcTime{1h + 3ms}, 7ms, {1, 2, 3, 4}};
+        for (const auto& copies : {std::array{early, late}, std::array{late, early}}) {
+            wire::HistoryRows rows;
+            std::map<Serial, wire::HistoryRow> changes;
+            for (const wire::HistoryRow& row : copies) {
+                add_once(rows, row);
+                add_once(changes, row);
+            }
+            EXPECT_THAT(rows[7], ElementsAre(early));
+            EXPECT_EQ(changes[7], early);
+        }
+    }
+}
+
 TEST(History, WarnsEachQueryForTheRowsThatAControllerDropped) {
     Cluster cluster(2);
     const UtcTime from = cluster.utc() - 1h;

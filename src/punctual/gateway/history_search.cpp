@@ -135,7 +135,7 @@ void HistorySearch::take(const BatchLog::Extent& extent, const std::vector<wire:
 void HistorySearch::take_change(wire::HistoryRow change) {
     if (!changes_) return;
     if (change.kind == wire::RowKind::status) change.text.clear();
-    changes_->try_emplace(change.serial, std::move(change));
+    add_once(*changes_, std::move(change));
     if (changes_->size() > max_changes) changes_.reset();
 }
 

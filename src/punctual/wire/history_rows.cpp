@@ -74,10 +74,24 @@ std::string to_text(const DateShifts& shifts) {
     return text;
 }
 
+void take_earlier_date(HistoryRow& kept, const HistoryRow& copy) {
+    const bool is_dated_by_gateway = kept.kind == RowKind::arrival || kept.kind == RowKind::fail_safe;
+    if (!is_dated_by_gateway || copy.at >= kept.at || copy.at < kept.at - most_disagreement) return;
+    kept.at = copy.at;
+    kept.uncertainty = copy.uncertainty;
+}
+
+void add_once(std::map<Serial, HistoryRow>& rows, HistoryRow row) {
+    if (const auto kept = rows.find(row.serial); kept != rows.end()) return take_earlier_date(kept->second, row);
+    const Serial serial = row.serial;
+    rows.emplace(serial, std::move(row));
+}
+
 void add_once(HistoryRows& rows, HistoryRow row) {
     std::vector<HistoryRow>& alike = rows[row.serial];
     const auto copy = std::ranges::find_if(alike, [&](const HistoryRow& other) { return is_copy(row, other); });
     if (copy != alike.end()) {
+        take_earlier_date(*copy, row);
         if (row.kind == RowKind::arrival) {
             if (((copy->code | row.code) & after_clock_step) != 0) take_dates(*copy, row);
             copy->code |= row.code;

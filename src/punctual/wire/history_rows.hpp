@@ -38,7 +38,13 @@ inline constexpr const char* dropped_rows_loss =
 /// For two rows of one flow and serial.
 [[nodiscard]] bool is_copy(const HistoryRow& first, const HistoryRow& second);
 
-/// Does nothing if `rows` has a copy of it.
+/// Gateways date their copies of a row a little differently. The earliest date stands, as it does in a scan, so that an
+/// answer does not depend on which gateway gave it first.
+void take_earlier_date(HistoryRow& kept, const HistoryRow& copy);
+
+/// If `rows` has a copy of it, the two become one.
 void add_once(HistoryRows& rows, HistoryRow row);
+/// The same for rows that are copies whenever they share a serial.
+void add_once(std::map<Serial, HistoryRow>& rows, HistoryRow row);
 
 }  // namespace punctual::wire

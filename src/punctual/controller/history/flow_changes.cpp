@@ -9,7 +9,7 @@
 namespace punctual::control {
 
 void FlowChanges::take(wire::HistoryReply& reply) {
-    for (HistoryRow& change : reply.changes) changes_.try_emplace(change.serial, std::move(change));
+    for (HistoryRow& change : reply.changes) add_once(changes_, std::move(change));
     too_many_ = too_many_ || reply.too_many_changes;
 }
 

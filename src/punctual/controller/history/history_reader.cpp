@@ -170,7 +170,11 @@ void HistoryReader::end_page(Instant now, Job job) {
         }
         job.changes.take(reply);
         for (HistoryRow& row : reply.rows) {
-            if (!receipts || !merged.contains(row.serial)) add_once(merged, std::move(row));
+            if (receipts && merged.contains(row.serial)) {
+                take_earlier_date(merged[row.serial].front(), row);
+            } else {
+                add_once(merged, std::move(row));
+            }
         }
     }
     const UtcTime settled = latest_date(gateways_, now, now - writing_time).value_or(UtcTime::max());
