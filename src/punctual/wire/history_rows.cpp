@@ -92,6 +92,7 @@ void add_once(HistoryRows& rows, HistoryRow row) {
     const auto copy = std::ranges::find_if(alike, [&](const HistoryRow& other) { return is_copy(row, other); });
     if (copy != alike.end()) {
         take_earlier_date(*copy, row);
+        take_earlier_date(row, *copy);
         if (row.kind == RowKind::arrival) {
             if (((copy->code | row.code) & after_clock_step) != 0) take_dates(*copy, row);
             copy->code |= row.code;
