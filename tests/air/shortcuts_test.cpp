@@ -3,6 +3,7 @@
 #include "air/bench.hpp"
 #include "punctual/air/decibels.hpp"
 #include "punctual/air/medium.hpp"
+#include "punctual/air/table_index.hpp"
 
 namespace punctual {
 namespace {
@@ -77,6 +78,7 @@ TEST_F(Shortcuts, EnergyIsThatOfEverySignalThatMayNotBeIgnored) {
 TEST_F(Shortcuts, EveryRadioThatASignalIsStrongEnoughForIsOfferedIt) {
     RadioSet everyone(layout_.radios());
     for (RadioId radio = 0; radio < layout_.radios(); ++radio) everyone.insert(radio);
+    TableIndex tables(layout_.radios(), Timing(plant_.radio));
     for (int step = 0; step < 5000; ++step) {
         const Signal& signal = begin_one();
         std::vector<RadioId> expected;
@@ -84,7 +86,9 @@ TEST_F(Shortcuts, EveryRadioThatASignalIsStrongEnoughForIsOfferedIt) {
             if (arriving_dbm(signal, radio, 0) >= -97) expected.push_back(radio);
         }
         std::vector<RadioId> offered;
-        for (const Hearer hearer : medium_.hearers(signal, everyone)) offered.push_back(hearer.radio);
+        const auto listeners = tables.listeners(medium_.surroundings().in_range(signal.sender), signal.channel,
+                                                everyone, signal.during.from);
+        for (const Hearer hearer : medium_.hearers(signal, listeners)) offered.push_back(hearer.radio);
         ASSERT_EQ(offered, expected) << step;
     }
 }

@@ -33,14 +33,12 @@ Medium::Medium(const Site& site, const Layout& layout, const AirOptions& options
                     [&](RadioId to) { return least_lockable_dbm_[to] - full_power_dbm_; }) {}
 
 // Entries are written in place: push_back would build each on the stack and stall when it reads it back whole.
-std::span<const Hearer> Medium::hearers(const Signal& signal, const RadioSet& listeners) {
+std::span<const Hearer> Medium::hearers(const Signal& signal, std::span<const RadioId> listeners) {
     const TrueTime now = signal.during.from;
     probes_.clear();
-    listeners.for_each_among(surroundings_.in_range(signal.sender), [&](RadioId radio) {
-        probes_.emplace_back() = {{signal.sender, radio, signal.channel}};
-        __builtin_prefetch(&least_lockable_dbm_[radio]);
-    });
-    for (Probe& probe : probes_) probe.least_db = least_lockable_dbm_[probe.link.to] - signal.power_dbm;
+    for (const RadioId radio : listeners)
+        probes_.emplace_back() = {{signal.sender, radio, signal.channel},
+                                  least_lockable_dbm_[radio] - signal.power_dbm};
     links_->answer(probes_, now);
 
     if (hearers_.size() < probes_.size()) hearers_.resize(probes_.size());

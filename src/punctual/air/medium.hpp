@@ -35,7 +35,7 @@ public:
 
     /// Those of `listeners` for which a signal that begins now is strong enough to lock onto.
     /// Valid until the next call.
-    [[nodiscard]] std::span<const Hearer> hearers(const Signal& signal, const RadioSet& listeners);
+    [[nodiscard]] std::span<const Hearer> hearers(const Signal& signal, std::span<const RadioId> listeners);
     /// For a signal that ends now.
     [[nodiscard]] Decoded decode(const Signal& signal, RadioId receiver, float received_dbm);
     /// The mean of all power, noise included, over an interval that ends now.

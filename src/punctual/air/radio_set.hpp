@@ -27,6 +27,7 @@ public:
     static constexpr std::uint64_t bit(RadioId radio) { return std::uint64_t{1} << (radio % 64); }
     void insert(RadioId radio) { words_[radio / 64] |= bit(radio); }
     void erase(RadioId radio) { words_[radio / 64] &= ~bit(radio); }
+    [[nodiscard]] std::uint64_t word(std::size_t index) const { return words_[index]; }
 
     /// Calls `visit(radio)`, in rising order, for each of the neighbours that is in the set.
     template <class Visit>

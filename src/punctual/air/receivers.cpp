@@ -19,13 +19,12 @@ void Receivers::turn(RadioId radio, Channel channel, TrueTime now, TrueTime hear
     receiver.lock = {now, now};
 }
 
-void Receivers::offer(const Signal& signal, std::optional<Address> destination, Medium& medium, Followers& followers) {
+void Receivers::offer(const Signal& signal, std::optional<Address> destination, std::span<const Hearer> hearers,
+                      Followers& followers) {
     const TrueTime now = signal.during.from;
-    const std::span<const Hearer> hearers = medium.hearers(signal, tuned(signal.channel));
-    for (const Hearer hearer : hearers) __builtin_prefetch(&receivers_[hearer.radio]);
     for (const Hearer hearer : hearers) {
         Receiver& receiver = receivers_[hearer.radio];
-        if (std::max(receiver.hears_from, receiver.lock.until) > now) continue;
+        if (receiver.channel != signal.channel || std::max(receiver.hears_from, receiver.lock.until) > now) continue;
         receiver.lock = signal.during;
         const bool wanted = destination
                                 ? receiver.filter.passes(*destination) && share_network(signal.sender, hearer.radio)

@@ -52,9 +52,10 @@ public:
     /// Drops what the radio is receiving, and leaves it deaf until `hears_from`.
     void turn(RadioId radio, Channel channel, TrueTime now, TrueTime hears_from);
 
-    /// Lets every radio that can lock onto a signal that begins now do so. An acknowledgement has no `destination`.
+    /// Lets every hearer that can lock onto a signal that begins now do so. An acknowledgement has no `destination`.
     /// Adds those that want the signal to `followers`.
-    void offer(const Signal& signal, std::optional<Address> destination, Medium& medium, Followers& followers);
+    void offer(const Signal& signal, std::optional<Address> destination, std::span<const Hearer> hearers,
+               Followers& followers);
     [[nodiscard]] bool still_follows(RadioId radio, const Signal& signal) const {
         const Span lock = receivers_[radio].lock;
         return lock.from == signal.during.from && lock.until == signal.during.until;

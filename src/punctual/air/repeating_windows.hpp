@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "punctual/air/drifting_clock.hpp"
 #include "punctual/radio/radio.hpp"
 
@@ -26,6 +28,8 @@ public:
     [[nodiscard]] std::chrono::duration<double, std::micro> true_period() const {
         return table_.period / (1 + clock_.drift_ppm() * 1e-6);
     }
+    /// What it keeps behind a pointer.
+    [[nodiscard]] std::span<const std::byte> memory() const { return std::as_bytes(std::span(table_.windows)); }
 
 private:
     WindowTable table_;

@@ -19,11 +19,11 @@ TableIndex::TableIndex(RadioId radios, const Timing& timing)
     : turnaround_(timing.turnaround),
       phase_per_us_(radios),
       stale_from_(radios, end_of_time),
-      channels_(channel_count, {RadioSet(radios), std::vector<Parts>(radios)}) {}
+      channels_(channel_count, {RadioSet(radios), std::vector<Parts>(radios)}),
+      found_(radios) {}
 
 void TableIndex::enter(RadioId radio, const RepeatingWindows& table, std::optional<Channel> listens, TrueTime now) {
     remove(radio);
-    ++tables_;
     const auto period = table.true_period();
     phase_per_us_[radio] = static_cast<Phase>(std::round(0x1p64 / period.count()));
     if (listens) add(radio, *listens, all_parts);
@@ -51,7 +51,6 @@ void TableIndex::add(RadioId radio, Channel channel, Parts parts) {
 
 void TableIndex::remove(RadioId radio) {
     if (phase_per_us_[radio] == 0) return;
-    --tables_;
     phase_per_us_[radio] = 0;
     stale_from_[radio] = end_of_time;
     for (OnChannel& on_channel : channels_) {
@@ -60,17 +59,22 @@ void TableIndex::remove(RadioId radio) {
     }
 }
 
-std::span<const RadioId> TableIndex::stale(Neighbours in_range, Channel channel, const RadioSet& tuned, TrueTime now) {
-    found_.clear();
-    if (tables_ == 0) return found_;
+std::span<const RadioId> TableIndex::listeners(Neighbours in_range, Channel channel, const RadioSet& tuned,
+                                               TrueTime now) {
     const OnChannel& on_channel = channels_[channel_index(channel)];
-    on_channel.radios.for_each_among(in_range, [&](RadioId radio) {
-        if ((on_channel.parts[radio] >> part_at(radio, now) & 1) != 0 && is_stale(radio, now)) found_.push_back(radio);
-    });
-    tuned.for_each_among(in_range, [&](RadioId radio) {
-        if (is_stale(radio, now)) found_.push_back(radio);
-    });
-    return found_;
+    // No branch depends on a radio's parts, so the cache misses of all radios overlap.
+    std::size_t count = 0;
+    for (const RadioWord word : in_range) {
+        const std::uint64_t is_tuned = tuned.word(word.index);
+        for (std::uint64_t left = word.bits & (is_tuned | on_channel.radios.word(word.index)); left != 0;
+             left &= left - 1) {
+            const int place = std::countr_zero(left);
+            const RadioId radio = word.index * RadioId{64} + static_cast<RadioId>(place);
+            found_[count] = radio;
+            count += (is_tuned >> place | on_channel.parts[radio] >> part_at(radio, now)) & 1;
+        }
+    }
+    return std::span(found_).first(count);
 }
 
 }  // namespace punctual

@@ -69,8 +69,7 @@ void Traffic::emit(const Emission& emission) {
     Flight& flight = flights_[signal.sender];
     flight.followers.clear();
     const Address destination = emission.frame.destination;
-    catch_up_around(signal);
-    ether_.receivers.offer(signal, is_frame ? std::optional(destination) : std::nullopt, ether_.medium,
+    ether_.receivers.offer(signal, is_frame ? std::optional(destination) : std::nullopt, find_hearers(signal),
                            flight.followers);
     ether_.medium.begin(signal);
     ether_.timers.set(signal.sender, TimerKind::signal_end, signal.during.until);
@@ -90,12 +89,20 @@ void Traffic::on_join(RadioId radio, Address group) {
     set_addressee(group, {radio, radio + 1, own != known.end() && own->is_gateway});
 }
 
-void Traffic::catch_up_around(const Signal& signal) {
-    const auto stale = ether_.tables.stale(ether_.medium.surroundings().in_range(signal.sender), signal.channel,
-                                           ether_.receivers.tuned(signal.channel), ether_.now);
-    for (const RadioId radio : stale) transceivers_[radio].prefetch_windows();
-    for (const RadioId radio : stale) transceivers_[radio].prefetch_table();
-    for (const RadioId radio : stale) transceivers_[radio].catch_up(ether_.now);
+std::span<const Hearer> Traffic::find_hearers(const Signal& signal) {
+    const auto listeners = ether_.tables.listeners(ether_.medium.surroundings().in_range(signal.sender), signal.channel,
+                                                   ether_.receivers.tuned(signal.channel), ether_.now);
+    // A gain is only arithmetic, and catching up is a chain of cache misses. So only those that hear catch up.
+    const std::span<const Hearer> hearers = ether_.medium.hearers(signal, listeners);
+    stale_.clear();
+    for (const Hearer hearer : hearers) {
+        __builtin_prefetch(&ether_.receivers[hearer.radio]);
+        if (!ether_.tables.is_stale(hearer.radio, ether_.now)) continue;
+        stale_.emplace_back(&transceivers_[hearer.radio])->prefetch_windows();
+    }
+    for (const Transceiver* radio : stale_) radio->prefetch_table();
+    for (Transceiver* radio : stale_) radio->catch_up(ether_.now);
+    return hearers;
 }
 
 void Traffic::cut(const Emission& emission) {

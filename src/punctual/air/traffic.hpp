@@ -40,8 +40,9 @@ private:
     }
     void set_addressee(Address address, Addressee addressee);
     void prefetch(RadioId radio) const;
-    /// Brings the radios with tables up to date, as far as they can matter to a signal that begins now.
-    void catch_up_around(const Signal& signal);
+    /// The radios for which a signal that begins now is strong enough, among them all that are on its channel. Their
+    /// tables are brought up to date.
+    [[nodiscard]] std::span<const Hearer> find_hearers(const Signal& signal);
     void land(Transceiver& sender);
     [[nodiscard]] TryFate deliver(const Emission& emission, Hearer follower);
     [[nodiscard]] Frame damaged(const Emission& emission);
@@ -54,6 +55,7 @@ private:
     std::vector<Transceiver> transceivers_;
     std::vector<Flight> flights_;
     std::vector<std::vector<Addressee>> addressees_;  ///< By area and address.
+    std::vector<Transceiver*> stale_;                 ///< Kept between calls only so that it need not be allocated.
 };
 
 }  // namespace punctual

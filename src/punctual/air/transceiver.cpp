@@ -167,7 +167,8 @@ void Transceiver::set_window_change(TrueTime time) {
         // CSMA waits for windows to close, and it and single windows use channels that the index does not know of.
         if (!assessing() && phase_ != Phase::backing_off) time = std::max(time, windows_.next_single());
     }
-    ether_.timers.set(id_, TimerKind::window, time);
+    const bool had_timer = std::exchange(has_window_timer_, time != end_of_time);
+    if (had_timer || has_window_timer_) ether_.timers.set(id_, TimerKind::window, time);
 }
 
 void Transceiver::index_table() {

@@ -62,7 +62,6 @@ public:
         prefetch_bytes({reinterpret_cast<const std::byte*>(this), reinterpret_cast<const std::byte*>(&windows_ + 1)});
     }
     [[gnu::always_inline]] void prefetch_table() const {
-        __builtin_prefetch(&receiver());
         __builtin_prefetch(&clock_);
         windows_.prefetch_table();
     }
@@ -141,6 +140,8 @@ private:
     bool powered_ = true;
     bool on_air_ = false;
     bool held_by_window_ = false;  ///< The job timer ran out in a window, and runs again when that closes.
+    bool has_window_timer_ =
+        false;  ///< Or had, until it ran. This spares a look at the timers, which misses the cache.
     Channel home_ = Receivers::untuned;
     Channel measuring_ = Receivers::untuned;
     std::uint8_t busy_assessments_ = 0;

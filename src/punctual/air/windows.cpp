@@ -7,6 +7,7 @@ namespace punctual {
 void Windows::load(RepeatingWindows series, TrueTime now, Span receiving) {
     const std::int64_t begun = series.last_begun(now);
     const auto old = std::exchange(table_, std::make_unique<Table>(Table{.series = std::move(series)}));
+    series_memory_ = table_->series.memory();
     if (old) table_->last = old->last;
     table_->move_to(begun + 1);
     if (begun < 0) return;

@@ -37,7 +37,10 @@ public:
     bool advance(TrueTime now);
     /// Passes over the table's windows that a later one of its own has replaced by `time`.
     void skip_to(TrueTime time);
-    [[gnu::always_inline]] void prefetch_table() const { prefetch_object(*table_); }
+    [[gnu::always_inline]] void prefetch_table() const {
+        prefetch_object(*table_);
+        prefetch_bytes(series_memory_);
+    }
 
 private:
     /// A table, and how far the radio has got in it.
@@ -54,6 +57,7 @@ private:
 
     std::optional<TrueWindow> open_;
     std::unique_ptr<Table> table_;
+    std::span<const std::byte> series_memory_;  ///< So that it can be asked for together with `table_`.
     boost::container::static_vector<TrueWindow, most_pending_windows> pending_;  ///< Earliest first.
 };
 

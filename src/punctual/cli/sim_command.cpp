@@ -13,7 +13,7 @@ namespace punctual::cli {
 namespace {
 
 /// About half as much again as a run takes.
-constexpr std::size_t heap_bytes_per_device = 64 << 10;
+constexpr std::size_t heap_bytes_per_device = 224 << 10;
 
 /// Takes the overrides that begin with "mesh.", which plant.toml does not have.
 mesh::Fitted take_fitted(std::vector<std::string>& overrides) {

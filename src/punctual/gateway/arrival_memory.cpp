@@ -21,14 +21,17 @@ void ArrivalMemory::add_copies(Instant now, const wire::Batch& batch) {
 }
 
 void ArrivalMemory::keep(const wire::LastArrival& arrival) {
-    wire::LastArrival& last = last_.try_emplace(arrival.flow, arrival).first->second;
-    if (arrival.supersedes(last)) last = arrival;
+    if (number(arrival.flow) >= last_.size()) last_.resize(number(arrival.flow) + std::size_t{1});
+    std::optional<wire::LastArrival>& last = last_[number(arrival.flow)];
+    if (!last || arrival.supersedes(*last)) last = arrival;
 }
 
 wire::LastArrivals ArrivalMemory::answer(Instant now, const wire::LastArrivalsWanted& wanted) const {
     wire::LastArrivals known{.asked_at = wanted.asked_at, .answered_at = now, .started = started_};
     known.arrivals.reserve(last_.size());
-    for (const auto& [flow, arrival] : last_) known.arrivals.push_back(arrival);
+    for (const std::optional<wire::LastArrival>& arrival : last_) {
+        if (arrival) known.arrivals.push_back(*arrival);
+    }
     return known;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <map>
+#include <optional>
+#include <vector>
 
 #include "punctual/wire/last_arrivals.hpp"
 #include "punctual/wire/replication.hpp"
@@ -22,7 +23,7 @@ public:
     void add_copies(Instant now, const wire::Batch& batch);
 
     [[nodiscard]] const wire::LastArrival* find(FlowId flow) const {
-        return last_.contains(flow) ? &last_.at(flow) : nullptr;
+        return number(flow) < last_.size() && last_[number(flow)] ? &*last_[number(flow)] : nullptr;
     }
     [[nodiscard]] wire::LastArrivals answer(Instant now, const wire::LastArrivalsWanted& wanted) const;
 
@@ -31,7 +32,7 @@ private:
 
     Instant started_;
     std::vector<Departure> departures_;
-    std::map<FlowId, wire::LastArrival> last_;
+    std::vector<std::optional<wire::LastArrival>> last_;  ///< By flow number.
 };
 
 }  // namespace punctual

@@ -155,7 +155,7 @@ bool Member::gives_up_plan(const PlanRunner& runner) {
 }
 
 Instant Member::ask_due(const Situation& situation) const {
-    const bool wants_a_part = !keeper_.running() || keeper_.lacks_a_part();
+    const bool wants_a_part = !keeper_.is_running() || keeper_.lacks_a_part();
     if (!wants_a_part || surveyor_.is_sending_survey()) return never;
     // The first plan may wait long for a crowd's last parts, and asks from all that have theirs would drown its notice.
     const Surveyor::Findings& findings = situation.findings;
@@ -171,7 +171,7 @@ Instant Member::check_in_due(const Situation& situation) const {
 }
 
 Instant Member::lost_since(const Situation& situation) const {
-    if (!keeper_.running()) return asking_since_;
+    if (!keeper_.is_running()) return asking_since_;
     // A rescue link that seems to work may lead in a circle. If it did work, a patch would have come.
     const Instant unrescued = situation.parentless_since != never
                                   ? situation.parentless_since + plea_wait * Timing(hardware_).cycle()

@@ -47,6 +47,8 @@ public:
     [[nodiscard]] bool holds(PlanVersion version) const;
     /// Of the part that runs, or has been given a start.
     [[nodiscard]] std::optional<PlanVersion> running() const;
+    /// Whether there is such a part. A device asks after every event, so this looks nothing up.
+    [[nodiscard]] bool is_running() const { return running_ != 0; }
     [[nodiscard]] std::optional<PlanVersion> latest() const;
     /// Whether the last notice has named a plan that this node does not have.
     [[nodiscard]] bool lacks_a_part() const { return lacks_a_part_; }
