@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstddef>
-#include <cstdint>
 #include <span>
 
 // Hints to the processor, which change no result. In a large plant, the events of all the other radios, devices or
@@ -14,12 +13,6 @@ namespace punctual {
     for (std::size_t i = 0; i < bytes.size(); i += cache_line) __builtin_prefetch(&bytes[i]);
     if (!bytes.empty()) __builtin_prefetch(&bytes.back());
 }
-
-/// How far from an object its state lies.
-enum class Reach : std::uint8_t {
-    logic,   ///< Behind its own pointers.
-    tables,  ///< Behind the pointers of that.
-};
 
 template <class Object>
 [[gnu::always_inline]] inline void prefetch_object(const Object& object) {

@@ -2,11 +2,11 @@
 
 #include <memory>
 #include <optional>
-#include <span>
 
 #include "punctual/core/drops.hpp"
 #include "punctual/core/evidence.hpp"
 #include "punctual/core/grant.hpp"
+#include "punctual/core/hot_memory.hpp"
 #include "punctual/core/plant_keys.hpp"
 #include "punctual/mesh/forward/rank.hpp"
 #include "punctual/mesh/frame/occasions.hpp"
@@ -76,12 +76,8 @@ public:
     /// The messages that it holds. Never more than `Hardware::queue_messages`.
     [[nodiscard]] virtual std::size_t queued() const = 0;
 
-    // For a host that runs very many devices: see core/prefetch.hpp. Neither changes any result.
-
-    /// The carrier object itself.
-    [[nodiscard]] virtual std::span<const std::byte> own_memory() const { return {}; }
-    /// Starts to load what the next event will need from behind its pointers.
-    virtual void prefetch_tables() {}
+    /// For a host that runs very many devices.
+    virtual void list_hot_memory(HotMemory& /*hot*/) const {}
 };
 
 /// What a device gives its carrier. It must copy what it needs of `config` and `keys`; the rest outlives it.

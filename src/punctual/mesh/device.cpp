@@ -106,9 +106,11 @@ public:
         wakeup_ = std::min(wakeup_, carrier_->next_wakeup());
     }
 
-    [[gnu::always_inline]] void prefetch_tables() {
-        carrier_->prefetch_tables();
-        if (!sources_.empty()) prefetch_object(*sources_.begin());
+    void list_hot_memory(HotMemory& hot) const {
+        hot.add(*this);
+        if (!sources_.empty()) hot.add(*sources_.begin());
+        if (!valves_.empty()) hot.add(*valves_.begin());
+        carrier_->list_hot_memory(hot);
     }
 
     void on_heard(Instant now) { last_heard_ = now; }
@@ -198,8 +200,7 @@ private:
 
 Device::Device(Instant now, const DeviceConfig& config, Radio& radio, BootCounter& boot_counter,
                DeviceListener& listener, DropSink& drops)
-    : logic_(std::make_unique<Logic>(now, config, radio, boot_counter, listener, drops)),
-      carrier_memory_(logic_->carrier().own_memory()) {}
+    : logic_(std::make_unique<Logic>(now, config, radio, boot_counter, listener, drops)) {}
 
 Device::~Device() = default;
 
@@ -253,11 +254,7 @@ void Device::on_wakeup(Instant now) { logic_->run(now); }
 
 std::size_t Device::queued() const { return logic_->carrier().queued(); }
 
-void Device::prefetch(Reach reach) {
-    if (reach == Reach::tables) return logic_->prefetch_tables();
-    prefetch_object(*logic_);
-    prefetch_bytes(carrier_memory_);
-}
+void Device::list_hot_memory(HotMemory& hot) const { logic_->list_hot_memory(hot); }
 
 Instant Device::next_wakeup() const { return logic_->next_wakeup(); }
 

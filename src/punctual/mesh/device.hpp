@@ -2,15 +2,14 @@
 
 #include <functional>
 #include <memory>
-#include <span>
 
 #include "punctual/core/drops.hpp"
 #include "punctual/core/flow.hpp"
 #include "punctual/core/fresh_clock.hpp"
 #include "punctual/core/grant.hpp"
+#include "punctual/core/hot_memory.hpp"
 #include "punctual/core/instrument.hpp"
 #include "punctual/core/plant_keys.hpp"
-#include "punctual/core/prefetch.hpp"
 #include "punctual/mesh/station_config.hpp"
 
 namespace punctual {
@@ -68,8 +67,8 @@ public:
     void send(Instant now, FlowId flow, const Payload& payload);
     /// The messages that it holds for sending or forwarding.
     [[nodiscard]] std::size_t queued() const;
-    /// Starts to load its state into the cache, for a host that runs very many devices.
-    void prefetch(Reach reach);
+    /// For a host that runs very many devices.
+    void list_hot_memory(HotMemory& hot) const;
 
     void on_frame(Instant now, std::size_t radio, const Reception& reception) override;
     void on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result) override;
@@ -81,7 +80,6 @@ public:
 private:
     class Logic;
     std::unique_ptr<Logic> logic_;
-    std::span<const std::byte> carrier_memory_;  ///< Kept here so that `prefetch` need not wait for `logic_`.
 };
 
 }  // namespace punctual

@@ -34,6 +34,11 @@ public:
     }
     /// A receipt takes as much room as a reading, so bundles pay wherever air is short.
     [[nodiscard]] std::size_t queued() const override { return data().queued(); }
+    void list_hot_memory(HotMemory& hot) const override {
+        hot.add(*this);
+        if (member_) hot.add(*member_);
+        list_parts_memory(hot);
+    }
 
     void on_wakeup(Instant now) override {
         follow_epoch(now);

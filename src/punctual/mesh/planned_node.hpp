@@ -52,6 +52,11 @@ protected:
         if (data_.next_wakeup() <= now) data_.run(now);
     }
     [[nodiscard]] Instant parts_wakeup() const { return std::min(data_.next_wakeup(), joining_.next_wakeup()); }
+    void list_parts_memory(HotMemory& hot) const {
+        radios_.list_hot_memory(hot);
+        joining_.list_hot_memory(hot);
+        data_.list_hot_memory(hot);
+    }
 
 private:
     void on_parcel(Instant now, const Parcel& parcel) override { joining_.on_parcel(now, parcel); }

@@ -14,10 +14,8 @@ public:
 
     /// Only while it has started. Change it only inside `call`.
     [[nodiscard]] Device& device() { return device_.value(); }
-    void prefetch(Reach reach) {
-        if (device_) device_->prefetch(reach);
-        __builtin_prefetch(program_.get());
-    }
+    /// Starts to load its state into the cache, for an event that is about to come.
+    void warm_up();
     /// Writes its setup file, as `punctual renew` does.
     void give_keys(const PlantKeys& keys);
     /// Gives it a file with the values and units of these lists, which it keeps whatever the plant is given later.
@@ -35,6 +33,9 @@ private:
     void wake(Instant now) override;
     [[nodiscard]] Instant next_wakeup() const override;
 
+    TrueTime warmed_at_;
+    TrueTime listed_at_;  ///< When `hot_` was made.
+    HotMemory hot_;
     std::unique_ptr<DeviceProgram> program_;
     std::optional<Device> device_;
     PlantKeys keys_;

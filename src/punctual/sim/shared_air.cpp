@@ -11,12 +11,13 @@ void SharedAir::attach(Station& station, const std::vector<Tap*>& taps) {
 
 void SharedAir::run_until(TrueTime time) {
     if (time < agenda_.now()) return;
-    const auto expect = [&](std::optional<std::size_t> index) {
-        lookahead_.expect(index ? hosts_[*index].device : nullptr);
+    // The node holds the list that `warm_up` reads.
+    const auto expect = [&](std::optional<std::size_t> index) __attribute__((always_inline)) {
+        if (index && hosts_[*index].device != nullptr) prefetch_object(*hosts_[*index].device);
     };
     while (true) {
         if (air_.step(std::min(agenda_.next(), time))) {
-            expect(air_.upcoming_host(Lookahead::events - 1));
+            expect(air_.upcoming_host(0));
             continue;
         }
         if (agenda_.next() > time) break;
@@ -26,9 +27,15 @@ void SharedAir::run_until(TrueTime time) {
     agenda_.move_to(time);
 }
 
-void SharedAir::on_frame(TrueTime now, RadioPlace place, const Reception& reception) {
+const SharedAir::Host& SharedAir::arrive(TrueTime now, RadioPlace place) {
     agenda_.move_to(now);
     const Host& host = hosts_[place.device];
+    if (host.device != nullptr) host.device->warm_up();
+    return host;
+}
+
+void SharedAir::on_frame(TrueTime now, RadioPlace place, const Reception& reception) {
+    const Host& host = arrive(now, place);
     if (host.taps->empty()) return host.station->on_frame(place.radio, reception);
     Reception tapped = reception;
     const auto passes = [&](Tap* tap) { return tap->on_frame(now, {host.place_in_area, place.radio}, tapped); };
@@ -36,21 +43,18 @@ void SharedAir::on_frame(TrueTime now, RadioPlace place, const Reception& recept
 }
 
 void SharedAir::on_transmit_done(TrueTime now, RadioPlace place, const TransmitResult& result) {
-    agenda_.move_to(now);
-    const Host& host = hosts_[place.device];
+    const Host& host = arrive(now, place);
     TransmitResult tapped = result;
     for (Tap* tap : *host.taps) tap->on_transmit_done(now, {host.place_in_area, place.radio}, tapped);
     host.station->on_transmit_done(place.radio, tapped);
 }
 
 void SharedAir::on_energy(TrueTime now, RadioPlace place, Channel channel, float dbm) {
-    agenda_.move_to(now);
-    hosts_[place.device].station->on_energy(place.radio, channel, dbm);
+    arrive(now, place).station->on_energy(place.radio, channel, dbm);
 }
 
 void SharedAir::on_window_failed(TrueTime now, RadioPlace place, const WindowFailure& failure) {
-    agenda_.move_to(now);
-    hosts_[place.device].station->on_window_failed(place.radio, failure);
+    arrive(now, place).station->on_window_failed(place.radio, failure);
 }
 
 }  // namespace punctual::sim

@@ -4,7 +4,7 @@
 
 #include "punctual/air/air.hpp"
 #include "punctual/sim/agenda.hpp"
-#include "punctual/sim/lookahead.hpp"
+#include "punctual/sim/device_node.hpp"
 #include "punctual/sim/tap.hpp"
 
 namespace punctual::sim {
@@ -35,12 +35,13 @@ private:
     void on_transmit_done(TrueTime now, RadioPlace place, const TransmitResult& result) override;
     void on_energy(TrueTime now, RadioPlace place, Channel channel, float dbm) override;
     void on_window_failed(TrueTime now, RadioPlace place, const WindowFailure& failure) override;
+    /// Moves to the time of an event for this radio's host.
+    const Host& arrive(TrueTime now, RadioPlace place);
 
     Site site_;
     Agenda agenda_;
     Air air_;
     std::vector<Host> hosts_;
-    Lookahead lookahead_;
 };
 
 }  // namespace punctual::sim

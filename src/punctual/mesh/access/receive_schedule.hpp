@@ -3,6 +3,7 @@
 #include <bitset>
 #include <vector>
 
+#include "punctual/core/hot_memory.hpp"
 #include "punctual/mesh/access/channel_search.hpp"
 #include "punctual/mesh/access/shared_radios.hpp"
 #include "punctual/mesh/plan/plan.hpp"
@@ -26,6 +27,8 @@ public:
     const IncomingAppointment* on_frame(std::size_t radio, const Reception& reception, std::uint8_t next_channel);
     void run(Instant now);
     [[nodiscard]] Instant next_wakeup() const { return review_at_; }
+
+    void list_hot_memory(HotMemory& hot) const { hot.add_items(incoming_); }
 
 private:
     struct Incoming {

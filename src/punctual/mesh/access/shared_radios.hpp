@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "punctual/core/check.hpp"
+#include "punctual/core/hot_memory.hpp"
 #include "punctual/radio/radio.hpp"
 
 namespace punctual::mesh {
@@ -38,6 +39,8 @@ public:
     void on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result) {
         if (RadioUser* user = std::exchange(users_.at(radio), nullptr)) user->on_transmit_done(now, radio, result);
     }
+
+    void list_hot_memory(HotMemory& hot) const { hot.add_items(radios_, users_); }
 
 private:
     std::vector<Radio*> radios_;

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "punctual/core/hot_memory.hpp"
 #include "punctual/mesh/access/host_lateness.hpp"
 #include "punctual/mesh/access/slot.hpp"
 
@@ -53,6 +54,8 @@ public:
     /// It is acknowledging a frame until then.
     void on_received(std::size_t radio, Instant until);
     void on_too_late(std::size_t radio, Instant first_bit);
+
+    void list_hot_memory(HotMemory& hot) const { hot.add_items(radios_, radios_.front().bookings); }
 
 private:
     struct Radio {

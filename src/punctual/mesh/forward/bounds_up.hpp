@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "punctual/core/evidence.hpp"
+#include "punctual/core/hot_memory.hpp"
 #include "punctual/mesh/forward/delay_meter.hpp"
 #include "punctual/mesh/forward/queue.hpp"
 #include "punctual/mesh/forward/ways_up.hpp"
@@ -43,6 +44,8 @@ public:
 
     /// Of setbacks on the way up.
     [[nodiscard]] Duration step() const;
+
+    void list_hot_memory(HotMemory& hot) const { hot.add_items(hops_); }
 
 private:
     /// What is known of the hop on one link.

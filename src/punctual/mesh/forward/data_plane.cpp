@@ -293,6 +293,14 @@ public:
         for (const auto& [flow, failing] : lost) own.host.on_route_down(now, flow, std::nullopt, {});
     }
 
+    void list_hot_memory(HotMemory& hot) const {
+        hot.add(*this);
+        guard.list_hot_memory(hot);
+        sender.list_hot_memory(hot);
+        acknowledger.list_hot_memory(hot);
+        schedule_.list_hot_memory(hot);
+    }
+
     std::unique_ptr<Gateway> gateway;
     SlotClock clock;
     HopGuard guard;
@@ -417,6 +425,8 @@ void DataPlane::on_frame(Instant now, std::size_t radio, const Reception& recept
 }
 
 void DataPlane::run(Instant now) { logic_->run(now); }
+
+void DataPlane::list_hot_memory(HotMemory& hot) const { logic_->list_hot_memory(hot); }
 
 Instant DataPlane::next_wakeup() const { return logic_->next_wakeup(); }
 

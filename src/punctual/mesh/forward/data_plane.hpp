@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "punctual/core/hot_memory.hpp"
 #include "punctual/mesh/access/shared_radios.hpp"
 #include "punctual/mesh/carrier.hpp"
 #include "punctual/mesh/plan/plan_runner.hpp"
@@ -78,6 +79,8 @@ public:
     bool carry(Instant now, const Parcel& parcel) override;
     [[nodiscard]] ClockStatement state_clock(ByteView beacon, Instant first_bit) const override;
     bool take_clock(const Reception& reception, ByteView beacon, ByteView statement) override;
+
+    void list_hot_memory(HotMemory& hot) const;
 
 private:
     class Logic;

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "punctual/core/hot_memory.hpp"
 #include "punctual/core/random.hpp"
 #include "punctual/mesh/access/slot_runner.hpp"
 #include "punctual/mesh/forward/parcel_queue.hpp"
@@ -47,6 +48,8 @@ public:
     [[nodiscard]] bool probes(const LinkState* link) const { return probe_ && probe_->link == link; }
     /// Its frame has gone.
     std::optional<HopWatch::Hop> end_probe();
+
+    void list_hot_memory(HotMemory& hot) const { hot.add_items(chosen_); }
 
 private:
     struct Choice {

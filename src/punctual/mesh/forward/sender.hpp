@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "punctual/core/fading_rate.hpp"
+#include "punctual/core/hot_memory.hpp"
 #include "punctual/mesh/access/slot_runner.hpp"
 #include "punctual/mesh/forward/air_allowance.hpp"
 #include "punctual/mesh/forward/downward.hpp"
@@ -53,6 +54,16 @@ public:
     Upward& upward() { return upward_; }
     Downward& downward() { return downward_; }
     [[nodiscard]] const ClockExchange& clocks() const { return clocks_; }
+
+    void list_hot_memory(HotMemory& hot) const {
+        hot.add_items(queue_.items(), tries_, ways_up_.all());
+        if (!links_.empty()) links_.front().list_hot_memory(hot);
+        sent_.list_hot_memory(hot);
+        bounds_up_.list_hot_memory(hot);
+        upward_.list_hot_memory(hot);
+        runner_.list_hot_memory(hot);
+        errands_.list_hot_memory(hot);
+    }
 
 private:
     /// A frame that a radio has been given.

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "punctual/core/hot_memory.hpp"
 #include "punctual/mesh/forward/rank.hpp"
 
 namespace punctual::mesh {
@@ -28,6 +29,8 @@ public:
     /// Flows of a higher rank are shed.
     [[nodiscard]] FlowRank level() const { return level_; }
     [[nodiscard]] bool is_crowded() const { return crowded_; }
+
+    void list_hot_memory(HotMemory& hot) const { hot.add_items(demands_); }
 
 private:
     struct Demand {

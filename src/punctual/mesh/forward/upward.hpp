@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "punctual/core/evidence.hpp"
+#include "punctual/core/hot_memory.hpp"
 #include "punctual/core/random.hpp"
 #include "punctual/mesh/carrier.hpp"
 #include "punctual/mesh/forward/bounds_up.hpp"
@@ -45,6 +46,11 @@ public:
     [[nodiscard]] bool is_crowded() const;
     [[nodiscard]] WayUpNews news(Instant now);
     std::optional<PathReport> assess(Instant now, const FlowSpec& flow, const Offered& offered);
+
+    void list_hot_memory(HotMemory& hot) const {
+        shedding_.list_hot_memory(hot);
+        hot.add_items(windows_);
+    }
 
 private:
     /// A slot with its bounds.

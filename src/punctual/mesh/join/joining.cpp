@@ -170,6 +170,9 @@ public:
         sweep_at_ = came_late ? now + late_gateway_wait * state.timing.cycle() : never;
     }
 
+    /// What is polled after every event.
+    void list_hot_memory(HotMemory& hot) const { hot.add(state, noise, hearing, notices, way_news, watch_at_); }
+
     JoinState state;
     NoiseMeter noise;
     HearingCheck hearing;
@@ -362,6 +365,7 @@ void Joining::on_parcel(Instant now, const Parcel& parcel) { logic_->parcels.on_
 void Joining::on_returned(Instant now, const Parcel& parcel) { logic_->parcels.on_returned(now, parcel); }
 void Joining::run(Instant now) { logic_->run(now); }
 Instant Joining::next_wakeup() const { return logic_->next_wakeup(); }
+void Joining::list_hot_memory(HotMemory& hot) const { logic_->list_hot_memory(hot); }
 
 const std::optional<SharedTime>& Joining::time() const { return logic_->state.time; }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "punctual/core/directory.hpp"
+#include "punctual/core/hot_memory.hpp"
 #include "punctual/mesh/access/shared_radios.hpp"
 #include "punctual/mesh/plan/plan_runner.hpp"
 #include "punctual/mesh/plan/survey.hpp"
@@ -139,6 +140,8 @@ public:
     /// As in `RootCarrier`.
     [[nodiscard]] std::vector<std::uint8_t> save() const;
     bool resume(Instant now, ByteView saved);
+
+    void list_hot_memory(HotMemory& hot) const;
 
 private:
     class Logic;

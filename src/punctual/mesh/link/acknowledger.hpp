@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "punctual/core/fading_rate.hpp"
+#include "punctual/core/hot_memory.hpp"
 #include "punctual/mesh/access/shared_radios.hpp"
 #include "punctual/mesh/access/slot_clock.hpp"
 #include "punctual/mesh/link/repeats.hpp"
@@ -51,6 +52,8 @@ public:
 
     void run(Instant now);
     [[nodiscard]] Instant next_wakeup() const { return due_; }
+
+    void list_hot_memory(HotMemory& hot) const { hot.add_items(states_); }
 
 private:
     struct State {

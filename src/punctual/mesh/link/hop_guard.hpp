@@ -5,6 +5,7 @@
 #include <tuple>
 #include <vector>
 
+#include "punctual/core/hot_memory.hpp"
 #include "punctual/mesh/frame/data_frame.hpp"
 #include "punctual/mesh/frame/occasions.hpp"
 #include "punctual/mesh/frame/sizes.hpp"
@@ -91,6 +92,8 @@ public:
     };
     [[nodiscard]] Saved save() const;
     void resume(const Saved& saved);
+
+    void list_hot_memory(HotMemory& hot) const { hot.add_items(receivers_, senders_); }
 
 private:
     struct Receiver {

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "punctual/core/hot_memory.hpp"
 #include "punctual/mesh/access/channel_search.hpp"
 #include "punctual/mesh/forward/delay_meter.hpp"
 #include "punctual/mesh/link/ack_news.hpp"
@@ -83,6 +84,11 @@ public:
     DelayMeter& meter_for(std::uint8_t priority);
     /// For the meters of every priority.
     void set_planned_hop(const PlannedHop& hop, Duration step);
+
+    void list_hot_memory(HotMemory& hot) const {
+        hot.add(*this);
+        hot.add_items(plan.appointments, plan.windows, appointments, windows);
+    }
 
 private:
     /// The chance that a recent fade or interferer still spoils the channel.

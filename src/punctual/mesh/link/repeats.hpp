@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "punctual/core/hot_memory.hpp"
 #include "punctual/mesh/link/ack_news.hpp"
 
 // No acknowledgement proves delivery: it may be another frame's, or forged, or for a frame that then fails its tag.
@@ -48,6 +49,8 @@ public:
     /// Gives up those that this neighbour has missed, and that still have time.
     std::vector<Sent> take(Instant now, Address neighbour, const FrameGap& gap);
     [[nodiscard]] std::size_t size() const { return sent_.size(); }
+
+    void list_hot_memory(HotMemory& hot) const { hot.add_items(sent_); }
 
 private:
     std::size_t capacity_;
