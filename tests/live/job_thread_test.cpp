@@ -14,7 +14,7 @@ constexpr Duration patience = 30s;
 struct JobThreadTest : testing::Test {
     /// It notes its number in `ran`, once the gate is open.
     Job job(int number) {
-        return [this, number] {
+        return [this, number](const JobProgress& /*progress*/) {
             EXPECT_NE(std::this_thread::get_id(), loop_thread);
             opened.wait();
             ran.push_back(number);

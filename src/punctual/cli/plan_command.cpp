@@ -11,6 +11,7 @@
 #include "punctual/planner/plan_text.hpp"
 #include "punctual/planner/sizing_text.hpp"
 #include "punctual/plant/plant_copy.hpp"
+#include "punctual/sim/cores.hpp"
 
 namespace punctual::cli {
 namespace {
@@ -146,7 +147,7 @@ private:
     bool save_ = false;
     bool any_one_loss_ = false;
     std::optional<std::filesystem::path> fixed_;
-    std::uint64_t jobs_ = std::max(1U, std::thread::hardware_concurrency());
+    std::uint64_t jobs_ = sim::usable_cores();
 };
 
 const Registration<PlanCommand> plan_command{

@@ -5,6 +5,7 @@
 #include "punctual/mesh/plan/fitted.hpp"
 #include "punctual/report/complex_report.hpp"
 #include "punctual/sim/complex_simulation.hpp"
+#include "punctual/sim/cores.hpp"
 #include "punctual/sim/huge_pages.hpp"
 #include "punctual/sim/progress.hpp"
 #include "punctual/sim/relay_trace.hpp"
@@ -39,6 +40,9 @@ public:
             .called("FLOW");
         arguments.add("--trace", traced_, "Record this relay's load and queue in relays.csv; may be repeated")
             .called("DEVICE");
+        arguments.add("--jobs", jobs_, "How many cores to use at most. The record does not depend on it")
+            .between(1, 1024)
+            .called("N");
         arguments.footer(
             "Without a scenario, 120 quiet seconds. The same seed gives the same record, to the byte.\n"
             "With a complex for PLANT, SCENARIO is a name: each area plays its scenarios/NAME.toml, all in one air.");
@@ -46,16 +50,18 @@ public:
 
     ExitStatus run() override {
         const mesh::Fitted fitted = take_fitted(options_.plant.overrides);
-        const Report report = is_complex(options_.plant.folder) ? play_complex(fitted) : play_plant(fitted);
+        sim::Cores spare(jobs_ - 1);
+        const sim::Options options{.fitted = &fitted, .spare_cores = &spare};
+        const Report report = is_complex(options_.plant.folder) ? play_complex(options) : play_plant(options);
         fmt::print("{}", options_.json ? report.json : report.text);
         return report.promises_kept ? ExitStatus::ok : ExitStatus::broken;
     }
 
 private:
-    [[nodiscard]] Report play_plant(const mesh::Fitted& fitted) const {
+    [[nodiscard]] Report play_plant(sim::Options options) const {
         const Plant plant = options_.plant.load();
         sim::prefer_huge_pages(plant.directory.devices.size() * heap_bytes_per_device);
-        sim::Options options{.record = options_.record, .fitted = &fitted};
+        options.record = options_.record;
         for (const std::string& name : forced_) {
             const std::optional<FlowId> flow = find_flow(plant.directory, name);
             if (!flow) throw BadInput(fmt::format("--force: the plant has no flow {}", name));
@@ -71,17 +77,15 @@ private:
         return report;
     }
 
-    [[nodiscard]] Report play_complex(const mesh::Fitted& fitted) const {
+    [[nodiscard]] Report play_complex(sim::Options options) const {
         if (!forced_.empty() || !traced_.empty()) throw BadInput("--force and --trace take one area: name its folder");
         const Complex complex = read_complex(options_.plant.folder);
         std::vector<sim::ComplexSimulation::Area> areas;
         std::size_t devices = 0;
         for (AreaRun& run : load_area_runs(options_, complex)) {
             devices += run.plant.directory.devices.size();
-            areas.push_back({run.name,
-                             std::move(run.plant),
-                             std::move(run.scenario),
-                             {.record = run.options.record, .fitted = &fitted}});
+            options.record = run.options.record;
+            areas.push_back({run.name, std::move(run.plant), std::move(run.scenario), options});
         }
         sim::prefer_huge_pages(devices * heap_bytes_per_device);
         return complex_report(complex.name, complex.area_names(), sim::ComplexSimulation(std::move(areas)).finish());
@@ -103,6 +107,7 @@ private:
     RunOptions options_;
     std::vector<std::string> forced_;
     std::vector<std::string> traced_;
+    std::uint64_t jobs_ = sim::usable_cores();
 };
 
 const Registration<SimCommand> sim_command{"sim", "Run a plant in virtual time, and check every promise"};

@@ -9,6 +9,7 @@
 
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/shared_options.hpp"
+#include "punctual/sim/cores.hpp"
 #include "punctual/swarm/checked_run.hpp"
 
 namespace punctual::cli {
@@ -81,7 +82,7 @@ private:
 
     std::uint64_t from_ = 1;
     std::uint64_t count_ = 100;
-    std::uint64_t jobs_ = std::max(1U, std::thread::hardware_concurrency());
+    std::uint64_t jobs_ = sim::usable_cores();
     std::optional<std::uint64_t> seed_;
     std::uint64_t luck_ = 0;
     std::optional<std::filesystem::path> record_;

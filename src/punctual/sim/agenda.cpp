@@ -49,7 +49,7 @@ void Agenda::list(Timer& timer) {
         heap_.emplace_back();
     }
     timer.listed_for_ = timer.due_;
-    timer.turn_ = ++turns_;
+    if (timer.turn_ >= 0) timer.turn_ = ++turns_;
     settle(timer.place_, {timer.due_, &timer});
 }
 

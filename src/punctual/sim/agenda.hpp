@@ -26,6 +26,8 @@ public:
     [[nodiscard]] TrueTime due() const { return due_; }
     /// What `Agenda::upcoming` calls it.
     void label(std::size_t label) { label_ = label; }
+    /// Makes it run before the other timers of the same time, whenever they were set. Call it before `set`.
+    void go_first();
 
 private:
     friend class Agenda;
@@ -36,7 +38,7 @@ private:
     /// Where the agenda has it, which is never after `due_`. A host puts its wake-up off far more often than it
     /// wakes, so the agenda is not told of that until the earlier time comes.
     TrueTime listed_for_ = end_of_time;
-    std::uint64_t turn_ = 0;  ///< Of those listed for one time, the lowest runs first.
+    std::int64_t turn_ = 0;  ///< Of those listed for one time, the lowest runs first. One under 0 is kept.
     std::size_t place_ = unlisted;
     std::optional<std::size_t> label_;
     std::function<void()> action_;
@@ -82,11 +84,13 @@ private:
     void run_first_action();
 
     TrueTime now_{};
-    std::uint64_t turns_ = 0;
+    std::int64_t turns_ = 0;
     std::vector<Entry> heap_;  ///< Four children to a node, which share a cache line.
     std::multimap<TrueTime, std::function<void()>> actions_;
     Timer actions_timer_;
 };
+
+inline void Timer::go_first() { turn_ = -++agenda_.turns_; }
 
 inline void Timer::set(TrueTime at) {
     due_ = std::max(at, agenda_.now());

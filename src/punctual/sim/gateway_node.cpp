@@ -3,11 +3,18 @@
 #include "punctual/gateway/store_tracker.hpp"
 
 namespace punctual::sim {
+namespace {
+
+/// A smaller plant's plans take about a second in all.
+constexpr std::size_t devices_for_threads = 200;
+
+}  // namespace
 
 GatewayNode::GatewayNode(World& world, std::size_t index)
     : Station(world, index),
       disk_(world.agenda, *this, Random(random().bits())),
-      processor_(world.agenda, *this),
+      processor_(world.agenda, *this,
+                 world.devices.size() >= devices_for_threads ? world.options.spare_cores : nullptr),
       port_(world.network.add_port(*this, {.gateway = entry().address, .name = name()})) {
     disk_.set_tap([&world, index](ByteView entry) {
         for (Tap* tap : world.options.taps) tap->on_synced(world.agenda.now(), index, entry);

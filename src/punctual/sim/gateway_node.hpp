@@ -25,6 +25,7 @@ public:
     /// For the last of that time it has let go of its radios, and passes on what it has heard.
     static constexpr Duration parting_time = 10ms;
     [[nodiscard]] Disk& disk() { return disk_; }
+    [[nodiscard]] Processor& processor() { return processor_; }
     /// Copies its whole folder: the disk and the boot counter.
     void back_up();
     /// These two are for a gateway without power. A folder that is not a `copy` shows no sign of having been put back.

@@ -12,6 +12,8 @@
 
 namespace punctual::sim {
 
+class Cores;
+
 /// What a simulation needs besides its plant and scenario. What the pointers name must outlive it.
 struct Options {
     std::optional<std::filesystem::path> record;
@@ -32,6 +34,9 @@ struct Options {
     std::vector<Channel> first_channels;
     /// If set, devices have files of these earlier lists. They must have the plant's flows, at their periods and sizes.
     std::shared_ptr<const Directory> devices_lists;
+
+    /// If set, a large plant's gateways make their plans on whichever of these cores are free. The run is the same.
+    Cores* spare_cores = nullptr;
 
     std::vector<Tap*> taps;
     /// These get the applications' rows and the nodes' drops as they happen, besides the report.

@@ -30,7 +30,7 @@ void JobThread::begin_next() {
         };
         // On Linux this changes only the calling thread.
         std::ignore = nice(niceness);
-        job();
+        job([](Duration /*least*/) {});
     });
     waiting_.pop_front();
 }

@@ -88,19 +88,21 @@ Coverage Coordinator::coverage(Instant now) const {
 }
 
 template <class Result>
-void Coordinator::compute(std::function<Computed<Result>()> work, std::function<void(Instant, const Result&)> done) {
+void Coordinator::compute(std::function<Computed<Result>(const JobProgress&)> work,
+                          std::function<void(Instant, const Result&)> done) {
     const auto computed = std::make_shared<Computed<Result>>();
-    view_.host.compute([computed, work = std::move(work)] { return (*computed = work()).work; },
-                       [this, computed, done = std::move(done), epoch = view_.time.epoch](Instant now) {
-                           follow_epoch(now);
-                           if (acting_ && view_.time.epoch == epoch) done(now, computed->result);
-                       });
+    view_.host.compute(
+        [computed, work = std::move(work)](const JobProgress& progress) { return (*computed = work(progress)).work; },
+        [this, computed, done = std::move(done), epoch = view_.time.epoch](Instant now) {
+            follow_epoch(now);
+            if (acting_ && view_.time.epoch == epoch) done(now, computed->result);
+        });
 }
 
 void Coordinator::fulfil_order(Address asker, Dispatcher::Ticket ticket, PlanOrder order) {
     compute<std::vector<EncodedPlan>>(
-        [order = std::move(order), hardware = view_.hardware, fitted = view_.fitted] {
-            return fulfil(order, hardware, *fitted);
+        [order = std::move(order), hardware = view_.hardware, fitted = view_.fitted](const JobProgress& progress) {
+            return fulfil(order, hardware, *fitted, progress);
         },
         [this, asker, ticket](Instant now, const std::vector<EncodedPlan>& plans) {
             asker == view_.self ? acting_->dispatcher.on_plans(now, ticket, plans) : send(asker, Plans{ticket, plans});
@@ -123,27 +125,27 @@ void Coordinator::follow_epoch(Instant now) {
     for (auto& [address, peer] : peers_) peer.has_our_knowledge = peer.gave_its_knowledge = false;
     review_at_ = now;
     if (!time) return;
-    Dispatcher::Ports ports{.order =
-                                [this](Address gateway, Dispatcher::Ticket ticket, PlanOrder order) {
-                                    gateway == view_.self ? fulfil_order(gateway, ticket, std::move(order))
-                                                          : send(gateway, Order{ticket, std::move(order)});
-                                },
-                            .divide =
-                                [this](std::uint64_t round, PlanOrder plant) {
-                                    compute<std::vector<Members>>(
-                                        [plant = std::move(plant), hardware = view_.hardware, fitted = view_.fitted] {
-                                            return divide(plant, hardware, *fitted);
-                                        },
-                                        [this, round](Instant at, const std::vector<Members>& regions) {
-                                            acting_->dispatcher.on_regions(at, round, regions);
-                                        });
-                                },
-                            .issue =
-                                [this](Instant at, const PlanUpdate& update) {
-                                    const Knowledge news{.plans = update};
-                                    send_to_all(news);
-                                    learn(at, news);
-                                }};
+    Dispatcher::Ports ports{
+        .order =
+            [this](Address gateway, Dispatcher::Ticket ticket, PlanOrder order) {
+                gateway == view_.self ? fulfil_order(gateway, ticket, std::move(order))
+                                      : send(gateway, Order{ticket, std::move(order)});
+            },
+        .divide =
+            [this](std::uint64_t round, PlanOrder plant) {
+                compute<std::vector<Members>>(
+                    [plant = std::move(plant), hardware = view_.hardware, fitted = view_.fitted](
+                        const JobProgress& /*progress*/) { return divide(plant, hardware, *fitted); },
+                    [this, round](Instant at, const std::vector<Members>& regions) {
+                        acting_->dispatcher.on_regions(at, round, regions);
+                    });
+            },
+        .issue =
+            [this](Instant at, const PlanUpdate& update) {
+                const Knowledge news{.plans = update};
+                send_to_all(news);
+                learn(at, news);
+            }};
     acting_.emplace(Acting{Dispatcher(view_, std::move(ports)), Courier(view_, joining_, radios_, random_seed_),
                            PlanKeeper(view_.self, radios_, view_.hardware, time->epoch),
                            Surveyor(view_.hardware, Random(random_seed_)),

@@ -204,7 +204,8 @@ private:
     void learn(Instant now, const between_gateways::Report& report, bool is_from_a_peer = false);
     void fulfil_order(Address asker, Dispatcher::Ticket ticket, PlanOrder order);
     template <class Result>
-    void compute(std::function<Computed<Result>()> work, std::function<void(Instant, const Result&)> done);
+    void compute(std::function<Computed<Result>(const JobProgress&)> work,
+                 std::function<void(Instant, const Result&)> done);
 
     PlantView view_;
     StoredSurvey stored_survey_{view_};

@@ -77,12 +77,16 @@ Computed<std::vector<Members>> divide(const PlanOrder& plant, const Hardware& ha
     return regions;
 }
 
-Computed<std::vector<EncodedPlan>> fulfil(const PlanOrder& order, const Hardware& hardware, const Fitted& fitted) {
+Computed<std::vector<EncodedPlan>> fulfil(const PlanOrder& order, const Hardware& hardware, const Fitted& fitted,
+                                          const JobProgress& progress) {
+    const Duration packing = work_for_a_node * std::ssize(order.survey);
+    if (progress) progress(packing);
     PlanningTask task = to_task(order, hardware, fitted);
+    task.progress = progress;
     const Plan running = decode_all(order.running, hardware);
     if (!running.empty()) add_vanished_links(running, task.survey);
     const auto [plan, work] = order.is_first ? plan_sound_part(task, make_plan) : plan_all_or_none(task, running);
-    Computed<std::vector<EncodedPlan>> parts{.work = work + work_for_a_node * std::ssize(order.survey)};
+    Computed<std::vector<EncodedPlan>> parts{.work = work + packing};
     for (const NodePlan& node : plan) {
         const auto old = std::ranges::lower_bound(running, node.node, {}, &NodePlan::node);
         if (old != running.end() && has_same_slots(*old, node)) {

@@ -60,7 +60,7 @@ Computed<std::vector<Members>> divide(const PlanOrder& plant, const Hardware& ha
 
 /// Empty if the plan did not pass the checker.
 Computed<std::vector<EncodedPlan>> fulfil(const PlanOrder& order, const Hardware& hardware,
-                                          const Fitted& fitted = default_fitted);
+                                          const Fitted& fitted = default_fitted, const JobProgress& progress = {});
 
 }  // namespace mesh
 }  // namespace punctual

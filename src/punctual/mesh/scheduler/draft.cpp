@@ -15,6 +15,7 @@ constexpr float pre_empting_use = 0.05F;
 Draft::Draft(const PlanningTask& task)
     : hardware(task.hardware),
       fitted(task.fitted),
+      work(task.progress),
       model(task),
       sizes(task.hardware),
       demand(estimate_demand(task, model, sizes)),

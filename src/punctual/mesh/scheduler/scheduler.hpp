@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "punctual/core/flow.hpp"
+#include "punctual/core/job.hpp"
 #include "punctual/mesh/plan/fitted.hpp"
 #include "punctual/mesh/plan/plan.hpp"
 #include "punctual/mesh/plan/survey.hpp"
@@ -29,6 +30,7 @@ struct PlanningTask {
     std::vector<FlowSpec> flows;   ///< Of those devices.
     Survey survey;
     Fitted fitted;
+    JobProgress progress;  ///< May be empty. It changes no result.
 };
 
 /// A result, and the time that a real core needs for it, by a count that is the same in every run.

@@ -2,8 +2,9 @@
 
 #include <chrono>
 #include <cstddef>
+#include <utility>
 
-#include "punctual/core/time.hpp"
+#include "punctual/core/job.hpp"
 
 namespace punctual::mesh::scheduler {
 
@@ -11,10 +12,16 @@ namespace punctual::mesh::scheduler {
 /// times.
 class Work {
 public:
-    void add(std::size_t steps, std::chrono::nanoseconds each) { total_ += static_cast<std::int64_t>(steps) * each; }
+    explicit Work(JobProgress progress = {}) : progress_(std::move(progress)) {}
+
+    void add(std::size_t steps, std::chrono::nanoseconds each) {
+        total_ += static_cast<std::int64_t>(steps) * each;
+        if (progress_) progress_(total());
+    }
     [[nodiscard]] Duration total() const { return std::chrono::ceil<Duration>(total_); }
 
 private:
+    JobProgress progress_;
     std::chrono::nanoseconds total_{};
 };
 
