@@ -186,6 +186,7 @@ void Coordinator::send_to_all(decltype(InEpoch::body) body) {
 std::vector<Knowledge> Coordinator::all_knowledge() const {
     std::vector<Knowledge> all{{.survey = view_.survey.among(view_.lists.nodes), .is_news = false}};
     for (const auto& [device, holding] : view_.holdings) all.front().holdings.push_back(holding);
+    std::ranges::sort(all.front().holdings, {}, &Holding::device);
     for (PlanUpdate& update : view_.deployment.whole()) all.push_back({.plans = std::move(update)});
     all.push_back({.logs = log_.all()});
     all.back().is_last = true;

@@ -129,7 +129,7 @@ std::vector<PlanUpdate> Deployment::whole() const {
     std::vector<PlanUpdate> updates{{layout_}};
     std::size_t bytes = 0;
     for (const auto& [edition, parts] : editions_) {
-        for (const auto& [node, part] : parts) {
+        for (const auto& [node, part] : std::map(parts.begin(), parts.end())) {
             bytes += sizeof part + part.assignment.plan.size();
             if (bytes > most_update_bytes * updates.size()) updates.push_back({layout_});
             updates.back().parts.push_back(part);

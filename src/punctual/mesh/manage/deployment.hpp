@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <unordered_map>
 #include <vector>
 
 #include "punctual/mesh/manage/plan_keeper.hpp"
@@ -119,7 +120,8 @@ struct PlanUpdate {
 /// gateways that have had the same updates agree, and any of them can carry on.
 class Deployment {
 public:
-    using Parts = std::map<Address, Part>;
+    /// Each review looks every device up.
+    using Parts = std::unordered_map<Address, Part>;
 
     void merge(const PlanUpdate& update);
     /// In updates that are each small enough for a message.
@@ -144,7 +146,7 @@ private:
     Layout layout_;
     bool is_disputed_ = false;
     std::map<Edition, Parts> editions_;
-    std::map<Address, std::size_t> regions_;
+    std::unordered_map<Address, std::size_t> regions_;
     std::map<Address, std::optional<Address>> former_parents_;  ///< Until their regions start.
 };
 

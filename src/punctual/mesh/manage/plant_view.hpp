@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <unordered_map>
 #include <vector>
 
 #include "punctual/core/directory.hpp"
@@ -70,7 +71,7 @@ struct PlantView {
     SharedTime time;
     std::vector<PlannedGateway> ready;  ///< Those that serve and have a survey, in order.
     Deployment deployment;
-    std::map<Address, Holding> holdings;
+    std::unordered_map<Address, Holding> holdings;
     LinkHealth health;
 
     [[nodiscard]] std::int64_t cycle_at(Instant now) const {
