@@ -56,6 +56,8 @@ private:
     Work& work_;
     std::vector<Placed> placed_;
     std::vector<std::vector<Id>> at_radio_;
+    std::vector<std::uint32_t> visited_;  ///< For each radio, the last assessment that met its exchanges.
+    std::vector<Id> met_;                 ///< Kept between calls only so that it need not be allocated.
     std::uint32_t assessments_ = 0;
     /// By radio, the paths to the two ends of the exchange that is being assessed. Silent between assessments.
     std::vector<const Path*> to_sender_;

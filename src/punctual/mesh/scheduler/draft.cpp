@@ -160,8 +160,9 @@ PerTick<std::uint16_t> Draft::unspoilt_channels(RadioIndex radio, int length) co
         for (int tick = 0; tick < cycle_ticks && other != radio; ++tick)
             used[tick] |= radios[other].appointed_channels[tick];
     }
-    for (int start = 0; start < cycle_ticks; ++start) {
-        for (int tick = start; tick < start + length; ++tick) channels[start] &= ~used[tick % cycle_ticks];
+    for (int offset = 0; offset < length; ++offset) {
+        for (int start = 0; start < cycle_ticks; ++start) channels[start] &= ~used[start];
+        std::rotate(used.begin(), used.begin() + 1, used.end());
     }
     return channels;
 }
@@ -170,12 +171,12 @@ int Draft::ticks_to_gateway(RadioIndex radio, int tick) const {
     int ticks = 0;
     for (const DraftLink* link = radios[radio].way_up; link != nullptr; link = radios[link->to].way_up) {
         const bool appointed = !link->appointments.empty();
-        const int window_slot = sizes.window_slot(link->needs.largest_bits, Direction::up);
         // A link whose windows are still to be placed will have a few.
         int soonest = appointed || !link->windows.empty() ? 2 * cycle_ticks : cycle_ticks / 4;
         for (const DraftSlot& slot : link->appointments)
             soonest = std::min(soonest, in_cycle(slot.start - tick - ticks) + slot.length);
         if (!appointed || link->windows.size() >= ample_windows) {
+            const int window_slot = sizes.window_slot(link->needs.largest_bits, Direction::up);
             for (const DraftSlot& slot : link->windows)
                 soonest = std::min(soonest, in_cycle(slot.start - tick - ticks) + window_slot);
         }

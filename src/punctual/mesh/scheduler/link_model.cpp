@@ -66,16 +66,14 @@ Path flat_path(float dbm) {
 
 }  // namespace
 
-float normal_cdf(float deviations) {
-    constexpr int reach = 6;
-    constexpr int steps = 64;
-    static const auto table = [] {
-        std::array<float, 2 * reach * steps + 1> values{};
-        for (std::size_t step = 0; step < values.size(); ++step)
-            values[step] = std::erfc((reach - static_cast<double>(step) / steps) / std::numbers::sqrt2) / 2;
-        return values;
-    }();
-    return table[static_cast<int>((std::clamp<float>(deviations, -reach, reach) + reach) * steps)];
+const NormalCdf& NormalCdf::shared() {
+    static const NormalCdf cdf;
+    return cdf;
+}
+
+NormalCdf::NormalCdf() {
+    for (std::size_t step = 0; step < table_.size(); ++step)
+        table_[step] = std::erfc((reach - static_cast<double>(step) / steps) / std::numbers::sqrt2) / 2;
 }
 
 /// Fading, and a survey's error of 2.7 dB. With fading alone, plans rest on links that were only measured well.

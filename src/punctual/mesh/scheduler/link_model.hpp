@@ -37,8 +37,32 @@ inline constexpr float loss_between_gateway_radios_db = 70;
 inline constexpr float loss_per_decade_db = 35;
 }  // namespace usual
 
-/// The standard normal distribution function.
-float normal_cdf(float deviations);
+/// Four values that the processor works on at once.
+using Four [[gnu::vector_size(16)]] = float;
+using FourInts [[gnu::vector_size(16)]] = int;
+
+/// The standard normal distribution function, from a table.
+class NormalCdf {
+public:
+    static const NormalCdf& shared();
+
+    Four operator()(Four deviations) const {
+        deviations = deviations < -reach ? -reach : deviations;
+        deviations = deviations > reach ? reach : deviations;
+        const FourInts places = __builtin_convertvector((deviations + reach) * steps, FourInts);
+        return Four{table_[places[0]], table_[places[1]], table_[places[2]], table_[places[3]]};
+    }
+
+private:
+    static constexpr float reach = 6;
+    static constexpr float steps = 64;  ///< For each deviation.
+
+    NormalCdf();
+
+    std::array<float, static_cast<std::size_t>(2 * reach * steps) + 1> table_{};
+};
+
+inline float normal_cdf(float deviations) { return NormalCdf::shared()(Four{deviations})[0]; }
 /// The share of tries that fail without a collision. The margin is as in `LinkModel::margins_db`.
 float failure_at(float margin_db, float delivery);
 

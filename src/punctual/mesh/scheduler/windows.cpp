@@ -216,8 +216,17 @@ private:
                 if (down && pair.clear[start] < slot) base += pre_empting_cost;
                 if (overflow) base += short_window_cost * (1 - static_cast<float>(room) / full);
                 if (base >= least) continue;
+                const auto cost_on = [&](std::size_t channel) {
+                    return base + channel_costs[channel] + pair.costs.total[start][channel];
+                };
+                // Few starts have a better channel, and all channels are counted in a few instructions.
+                int better = 0;
+#pragma GCC unroll 1
+                for (std::size_t channel = 0; channel < channel_costs.size(); ++channel)
+                    better += cost_on(channel) < least ? 1 : 0;
+                if (better == 0) continue;
                 for (const ChannelIndex channel : draft_.model.band()) {
-                    const float cost = base + channel_costs[channel] + pair.costs.total[start][channel];
+                    const float cost = cost_on(channel);
                     if (cost >= least || (channels & channel_bit(channel)) == 0) continue;
                     least = cost;
                     best = {pair.from,
