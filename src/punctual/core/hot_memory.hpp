@@ -30,8 +30,8 @@ private:
     template <class Item>
     void add_first(std::span<Item> items) {
         if (items.data() == nullptr) return;
-        const std::size_t bytes = std::min(std::max(items.size_bytes(), sizeof(Item)), most_item_bytes);
-        add_bytes({reinterpret_cast<const std::byte*>(items.data()), bytes});
+        const auto bytes = std::as_bytes(std::span(items.data(), std::max<std::size_t>(items.size(), 1)));
+        add_bytes(bytes.first(std::min(bytes.size(), most_item_bytes)));
     }
     void add_bytes(std::span<const std::byte> bytes) {
         if (pieces_.size() < most_pieces) pieces_.push_back(bytes);
