@@ -24,6 +24,19 @@ PV-1.TWO,PV-1,down,250,500,0.9,,,,,speed:int16 run:bool,8,
 SENT = "GoodCompletesAsynchronously"
 
 
+def connects(client: Client, port: int) -> bool:
+    with suppress(ConnectionError):
+        client.connect(port)
+        return True
+    return False
+
+
+def is_shut_out(client: Client) -> bool:
+    with suppress(ConnectionError):
+        return not client("read", node="PT-1.PV")
+    return True
+
+
 class WithoutAsyncua(ServingTest):
     def test_the_command_says_what_to_install(self) -> None:
         state = self.provision()
@@ -67,14 +80,7 @@ class ServerTest(ServingTest):
             made = self.punctual("credential", *plant, name, *rights).strip()
             to = Path(shutil.copytree(made, to.with_suffix("")))
         client.give_certificate(to)
-
-        def connects() -> bool:
-            with suppress(ConnectionError):
-                client.connect(self.port)
-                return True
-            return False
-
-        eventually(connects)
+        client.connect(self.port)
         return client
 
     def await_status(self, client: Client, node: str, status: str) -> dict[str, Any]:
@@ -154,7 +160,13 @@ class OpcUa(ServerTest):
         self.assertEqual(contractor("write", values=both), [SENT, SENT])
         self.assertEqual(self.await_status(hmi, "PV-1.OUT", "UncertainSubstituteValue")["value"], 0)
         self.punctual("credential", "dcs", "--revoke")
-        eventually(lambda: SENT not in dcs("write", values=[["PV-1.OUT", "Float", 3]]))
+        with suppress(ConnectionError):
+            eventually(lambda: SENT not in dcs("write", values=[["PV-1.OUT", "Float", 3]]))
+        eventually(lambda: is_shut_out(dcs))
+        self.assertFalse(connects(dcs, self.port))
+        shutil.copytree(self.punctual("credential", "dcs-2").strip(), self.folder / "trusted/dcs", dirs_exist_ok=True)
+        eventually(lambda: connects(dcs, self.port))
+        self.await_status(dcs, "PT-1.PV", "Good")
         self.finish(server, interrupt=True)
         self.assertEqual(self.commands(), [("PV-1.OUT", "dcs", 42.5), ("PV-1.TWO", "ann", 5)])
         self.assertIn("operator: hmi at 127.0.0.1 may not write through OPC UA", self.refusals())
@@ -184,13 +196,7 @@ class OpcUa(ServerTest):
         eventually(lambda: "127.0.0.1 may not connect to OPC UA" in self.refusals())
         client = self.caller("hmi")
         (self.folder / "trusted/hmi.pem").unlink()
-
-        def is_shut_out() -> bool:
-            with suppress(ConnectionError):
-                return not client("read", node="PT-1.PV")
-            return True
-
-        eventually(is_shut_out)
+        eventually(lambda: is_shut_out(client))
         self.finish(server, interrupt=True)
         self.serve("--open-reads")
         stranger.connect(self.port, "None")

@@ -22,6 +22,7 @@ from asyncua.server.internal_session import InternalSession
 from .. import connect, connect_complex
 from ..plant import Plant, Role
 from .callers import Caller, Folder, say
+from .credentials import Credentials
 from .feed import Feed
 from .history import Query
 from .monitoring import Monitoring
@@ -34,6 +35,7 @@ POLICIES = [ua.SecurityPolicyType.Aes256Sha256RsaPss_SignAndEncrypt,
             ua.SecurityPolicyType.Aes128Sha256RsaOaep_SignAndEncrypt]
 ANYONE = Caller("an anonymous caller")
 REVIEW_S = 0.02
+CREDENTIALS_REVIEW_S = 0.25
 # After a longer stall, writes may have waited in their sockets for so long that their senders have given up.
 LONGEST_STALL_S = 0.5
 Codes = ua.StatusCodes
@@ -66,7 +68,9 @@ class Session(InternalSession):
 
     def caller(self) -> Caller | None:
         caller = self.iserver.folder.find(self.certificate)
-        return caller or (ANYONE if self.iserver.settings.open_reads else None)
+        if caller and caller not in self.iserver.credentials.ended:
+            return caller
+        return ANYONE if self.iserver.settings.open_reads else None
 
     def activate_session(self, params: ua.ActivateSessionParameters, peer_certificate: bytes | None) -> Any:
         certificate = peer_certificate or b""
@@ -74,7 +78,12 @@ class Session(InternalSession):
             raise ServiceError(Codes.BadSecurityChecksFailed)
         self.certificate = certificate
         folder = self.iserver.folder
-        known_as = folder.reject(certificate) if certificate and not folder.find(certificate) else "none"
+        if certificate and not folder.find(certificate):
+            # It may have been trusted since the last review, and must then not turn up among the rejected again.
+            folder.read()
+        if listed := folder.find(certificate):
+            self.iserver.arrived.add(listed)
+        known_as = listed.name if listed else folder.reject(certificate) if certificate else "none"
         if not self.caller():
             self.iserver.refusals.add(f"{self.name[0]} may not connect to OPC UA with the certificate {known_as}")
             raise ServiceError(Codes.BadCertificateUntrusted if certificate else Codes.BadSecurityModeRejected)
@@ -130,6 +139,8 @@ class PlantServer(InternalServer):
         self.folder = folder
         self.refusals: set[str] = set()  # That have yet to be reported.
         self.writers: dict[Caller, Writer] = {}
+        self.credentials = Credentials(partial(connect_to, role="observer"))
+        self.arrived: set[Caller] = set()  # Those that have asked for a session since their credentials' last review.
         self.allow_remote_admin = False
         self._reviewed_at = time.monotonic()
         self._stalled_at = -math.inf
@@ -169,8 +180,15 @@ class PlantServer(InternalServer):
             for session in list(self._external_sessions.values()):
                 if session.is_activated() and not session.caller():
                     await session.close_session()
-            for caller in self.writers.keys() - self.folder.callers.values():
+            for caller in self.writers.keys() - (set(self.folder.callers.values()) - self.credentials.ended):
                 await asyncio.to_thread(self.writers.pop(caller).close)
+
+    async def review_credentials(self) -> None:
+        while True:
+            await asyncio.sleep(CREDENTIALS_REVIEW_S)
+            present, self.arrived = self.arrived, set()
+            present |= {session.caller() for session in self._external_sessions.values()} - {None}
+            await self.credentials.review(present)
 
     def report_refusals(self) -> None:
         while self.refusals:
@@ -205,11 +223,13 @@ async def serve(settings: Settings, plant: Plant, folder: Folder) -> None:
     async with server:
         say(f"serving {len(inner.nodes.tags)} flows on {url}, to the callers in {folder.trusted}; Ctrl-C stops")
         duties = [asyncio.create_task(duty) for duty in
-                  (stopped.wait(), feed.run(), inner.review_writes(), inner.review_callers())]
+                  (stopped.wait(), feed.run(), inner.review_writes(), inner.review_callers(),
+                   inner.review_credentials())]
         ended, _ = await asyncio.wait(duties, return_when=asyncio.FIRST_COMPLETED)
         for duty in duties:
             duty.cancel()
     inner.report_refusals()
+    inner.credentials.close()
     for writer in inner.writers.values():
         writer.close()
     ended.pop().result()
