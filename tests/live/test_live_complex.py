@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import sys
+from functools import partial
 from pathlib import Path
 
 from live_complex import AREAS, ComplexTest
@@ -175,6 +176,30 @@ class Complex(ComplexTest):
         self.assertEqual({line["flow"] for line in self.readings("--access", vendor)}, {"LT-9.PV", "PT-2.PV"})
         self.punctual("credential", self.complex, "vendor", "--revoke")
         self.assertIn("check its spelling", self.punctual("credential", self.complex, "vender", "--revoke", status=1))
+
+    def test_a_backup_has_every_area_and_brings_back_those_that_are_lost(self) -> None:
+        state = "--state", self.scratch / "all"
+        run = self.run_areas(*state, until_heard=())
+
+        def stored(area: str) -> set[int]:
+            return {row["serial"] for row in self.attempt("history", f"{area}:PT-1.PV", *state)}
+
+        before = {area: eventually(partial(stored, area)) for area in AREAS}
+        self.punctual("credential", self.complex, "ann", *state)
+        self.punctual("credential", self.complex, "ann", "--revoke", *state)
+        self.assertEqual(self.punctual("backup", self.complex, "saved", *state).count("3 of 3 gateways' stores"), 3)
+        self.assertIn("is there already", self.punctual("backup", self.complex, "saved", *state, status=2))
+        self.assertIn("still runs", self.punctual("restore", "saved", self.complex, *state, status=2))
+        self.finish(run, interrupt=True)
+        shutil.rmtree(self.scratch / "all")
+        shutil.rmtree(self.complex)
+        (self.scratch / "saved/east").rename(self.scratch / "east")
+        self.assertIn("did not end well in: east.", self.punctual("restore", "saved", self.complex, *state, status=2))
+        self.punctual("restore", "east", self.complex / "east", "--state", self.scratch / "all/east")
+        self.run_areas(*state, until_heard=())
+        for area in AREAS:
+            eventually(lambda: before[area] <= stored(area))
+        self.assertEqual(self.punctual("credential", self.complex, "--list", *state).count("ann: revoked"), 3)
 
     def test_check(self) -> None:
         self.assertIn("Loop LC-9 is in north, south.", self.punctual("check", self.complex))

@@ -2,8 +2,9 @@
 #include <sys/stat.h>
 
 #include "punctual/cli/command.hpp"
-#include "punctual/cli/live_options.hpp"
+#include "punctual/cli/live_areas.hpp"
 #include "punctual/live/backup/backup.hpp"
+#include "punctual/live/provisioning/complex_folder.hpp"
 #include "punctual/live/provisioning/origin.hpp"
 #include "punctual/plant/plant.hpp"
 
@@ -21,6 +22,7 @@ public:
             .called("RATE");
         arguments.footer(
             "Run it where the state folder is. The plant keeps running. The backup has the plant's keys: guard it.\n"
+            "A complex's backup has a folder for each area, which is an ordinary backup.\n"
             "Exit status 1 means that the backup lacks something; standard error says what.");
     }
 
@@ -28,11 +30,22 @@ public:
         const auto words = plant_.words();
         if (words.size() != 1) throw BadInput("give one folder: punctual backup [PLANT] FOLDER");
         umask(S_IRWXG | S_IRWXO);
-        const live::StateFolder state = plant_.state();
+        const live::Path to = words.front();
+        const std::optional<Complex> complex = plant_.complex();
+        if (!complex) return save(plant_, to);
+
+        live::require_new_folder(to);
+        live::list_areas(to, *complex);
+        return on_each(plant_.areas(), [&](const LiveArea& area) { return save(area.plant, to / area.name); }).run();
+    }
+
+private:
+    [[nodiscard]] ExitStatus save(const LivePlantOptions& plant, const live::Path& to) const {
+        const live::StateFolder state = plant.state();
         const live::BackupReport report =
-            back_up(state, plant_.plant().value_or(origin_of(state)), words.front(), mib_per_s_ * mebibyte);
+            back_up(state, plant.plant().value_or(origin_of(state)), to, mib_per_s_ * mebibyte);
         fmt::print("{} has the plant's files, its state folder and {} of {} gateways' stores: {:.1f} MiB.\n",
-                   words.front(), report.stores, report.stores + report.missing.size(),
+                   to.string(), report.stores, report.stores + report.missing.size(),
                    static_cast<double>(report.bytes) / mebibyte);
         for (const auto& [gateway, why] : report.missing)
             fmt::print(stderr, "It lacks the store of {}: {}\n", gateway, why);
@@ -46,7 +59,6 @@ public:
         return report.missing.empty() && report.flaw_in_files.empty() ? ExitStatus::ok : ExitStatus::broken;
     }
 
-private:
     LivePlantOptions plant_;
     double mib_per_s_ = 32;
 };

@@ -11,7 +11,7 @@ namespace punctual::cli {
 ComplexOptions::ComplexOptions(const RunOptions& options)
     : complex(read_complex(options.plant.folder)), runs(load_area_runs(options, complex)) {}
 
-std::vector<std::filesystem::path> ComplexOptions::addresses(const std::filesystem::path& folder) const {
+std::vector<std::filesystem::path> addresses_of_areas(const Complex& complex, const std::filesystem::path& folder) {
     if (std::error_code unreadable; !is_directory(folder, unreadable))
         throw BadInput(
             fmt::format("--addresses: {} is not a folder, with an AREA.toml for each area", folder.string()));

@@ -46,7 +46,7 @@ public:
 private:
     ExitStatus provision_areas() {
         const ComplexOptions areas(options_);
-        const auto addresses = areas.addresses(addresses_);
+        const auto addresses = addresses_of_areas(areas.complex, addresses_);
         const auto never_ran = areas.devices(never_ran_);
         if (recover_) throw BadInput("--recover is for one area: provision that area's folder by itself");
         const auto states = state_ ? areas.states(*state_) : std::vector<live::Path>();

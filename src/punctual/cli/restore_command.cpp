@@ -2,7 +2,9 @@
 #include <sys/stat.h>
 
 #include "punctual/cli/command.hpp"
+#include "punctual/cli/complex_options.hpp"
 #include "punctual/live/backup/restore.hpp"
+#include "punctual/live/provisioning/complex_folder.hpp"
 
 namespace punctual::cli {
 namespace {
@@ -19,10 +21,38 @@ public:
             .called("FILE");
         arguments.flag("--drill", settings_.is_drill,
                        "Make a copy to try out, which the real plant takes no notice of");
+        arguments.footer("A complex's areas are restored each by itself, and --addresses is a folder of AREA.toml.");
     }
 
     ExitStatus run() override {
         umask(S_IRWXG | S_IRWXO);
+        if (is_complex(settings_.backup)) return restore_areas();
+        refuse_complex(settings_.plant_folder);
+        return restore_plant();
+    }
+
+private:
+    ExitStatus restore_areas() {
+        const Complex saved = read_complex(settings_.backup);
+        const auto addresses = addresses_ ? addresses_of_areas(saved, *addresses_) : std::vector<live::Path>();
+        if (!is_complex(settings_.plant_folder)) {
+            live::require_new_folder(settings_.plant_folder);
+            live::list_areas(settings_.plant_folder, saved);
+        }
+        if (settings_.state) live::list_areas(*settings_.state, saved);
+        const auto restore_area = [&](std::size_t place) {
+            const Area& area = saved.areas[place];
+            settings_.backup = area.folder;
+            settings_.plant_folder = folder_of_area(settings_.plant_folder, area.name);
+            if (settings_.state) settings_.state = folder_of_area(*settings_.state, area.name);
+            if (addresses_) addresses_ = addresses[place];
+            return restore_plant();
+        };
+        const std::vector<std::string_view> names = saved.area_names();
+        return SideBySide{{names.begin(), names.end()}, restore_area}.run();
+    }
+
+    ExitStatus restore_plant() {
         if (addresses_) settings_.addresses = client::read_addresses(*addresses_);
         const live::Restored restored = live::restore(settings_);
         const std::string state = restored.state.root.string();
@@ -48,7 +78,6 @@ public:
         return ExitStatus::ok;
     }
 
-private:
     live::RestoreSettings settings_;
     std::optional<live::Path> addresses_;
 };

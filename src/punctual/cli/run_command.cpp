@@ -46,7 +46,8 @@ public:
 
 private:
     [[nodiscard]] std::vector<live::RunSettings> settings_of(const ComplexOptions& areas) const {
-        const auto addresses = settings_.addresses ? areas.addresses(*settings_.addresses) : std::vector<live::Path>();
+        const auto addresses =
+            settings_.addresses ? addresses_of_areas(areas.complex, *settings_.addresses) : std::vector<live::Path>();
         const auto elsewhere = areas.devices(settings_.elsewhere, "gateways");
         const auto states = settings_.state ? areas.states(*settings_.state) : std::vector<live::Path>();
         std::vector<live::RunSettings> all(areas.runs.size(), settings_);

@@ -79,8 +79,7 @@ void mark_as_copy(const Path& gateway_folder) {
 BackupReport back_up(const StateFolder& given, const Path& plant_folder, const Path& to, double bytes_per_s) {
     const StateFolder state{fs::canonical(given.root)};
     require_provisioned(state);
-    if (!is_absent_or_empty(to))
-        throw BadInput(fmt::format("{} is there already: name a new or empty folder", to.string()));
+    require_new_folder(to);
     if (*weakly_canonical(absolute(to)).lexically_relative(state.root).begin() != "..")
         throw BadInput(fmt::format("{} is inside the state folder: name another", to.string()));
     if (!exists(plant_folder / "plant.toml")) {

@@ -93,4 +93,9 @@ Draft::~Draft() {
     }
 }
 
+void require_new_folder(const Path& folder) {
+    if (!is_absent_or_empty(folder))
+        throw BadInput(fmt::format("{} is there already: name a new or empty folder", folder.string()));
+}
+
 }  // namespace punctual::live

@@ -43,5 +43,7 @@ private:
 inline bool is_absent_or_empty(const Path& folder) {
     return !exists(folder) || (is_directory(folder) && is_empty(folder));
 }
+/// Throws BadInput unless it is absent or empty.
+void require_new_folder(const Path& folder);
 
 }  // namespace punctual::live
