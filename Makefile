@@ -46,6 +46,7 @@ ctest: test-programs
 
 test-programs: test-packages configure
 	tools/install-opcua
+	tools/install-sparkplug
 	cmake --build build -j $(JOBS) -- -k 0
 
 # After `make test`, keeps the times of its slow tests, by which a new build folder starts the longest first.

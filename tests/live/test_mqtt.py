@@ -15,6 +15,7 @@ from typing import Any
 from unittest import mock
 
 from known_issue import equal_to, expect_known_issue
+from live_broker import start_mosquitto
 from live_plant import FLOWS, LiveTest, eventually
 
 ODD_NAME = "Süd/#1 +5%$"
@@ -30,15 +31,7 @@ class Mqtt(LiveTest):
         eventually(self.readings)
 
     def start_broker(self, settings: str = "allow_anonymous true") -> subprocess.Popen[str]:
-        file = self.scratch / "mosquitto.conf"
-        # As root, it would otherwise change to a user who can't read the test's folder.
-        file.write_text(f"listener {self.port} 127.0.0.1\nuser root\n{settings}\n")
-        program = shutil.which("mosquitto") or "/usr/sbin/mosquitto"
-        broker = self.enterContext(subprocess.Popen([program, "-c", file], stderr=subprocess.PIPE, text=True))
-        self.addCleanup(broker.kill)
-        assert broker.stderr
-        self.assertTrue(any("running" in line for line in broker.stderr))
-        return broker
+        return start_mosquitto(self, self.scratch, self.port, settings)
 
     def start_bridge_with_its_log(self, *options: str) -> subprocess.Popen[str]:
         command = [os.environ["PUNCTUAL"], "mqtt", "--broker", self.port, *options]

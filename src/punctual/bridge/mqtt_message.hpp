@@ -29,6 +29,7 @@ struct MqttMessage {
     std::optional<std::chrono::seconds> life;
     Kind kind = Kind::sample;
     std::optional<Lapse> lapse;
+    int qos = 0;
 };
 
 }  // namespace punctual::bridge

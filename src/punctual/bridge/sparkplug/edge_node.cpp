@@ -1,0 +1,246 @@
+#include "punctual/bridge/sparkplug/edge_node.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <nlohmann/json.hpp>
+
+namespace punctual::bridge::sparkplug {
+namespace {
+
+/// How often each flow is looked at for a change that no reading brings, such as going stale.
+constexpr Duration sweep_gap = 100ms;
+/// A reading that has waited this long for the broker is left to history.
+constexpr Duration longest_wait_for_broker = 1s;
+/// A batch that takes longer halves the history in the next, so that readings don't wait behind it on a narrow link.
+constexpr Duration slow_answer = 250ms;
+constexpr std::size_t fewest_rows = 100;
+constexpr std::size_t largest_rows = EdgeNode::historical_rows_a_second * slow_answer / 1s;
+/// About 50 kB.
+constexpr std::size_t metrics_in_a_message = 500;
+
+Metric session_metric(UtcTime time, std::uint8_t session) {
+    return {"bdSeq", {}, time, DataType::int64, std::uint64_t{session}};
+}
+
+/// A NaN is the same as itself.
+bool are_same(const std::vector<double>& one, const std::vector<double>& other) {
+    const auto bits = [](double value) { return std::bit_cast<std::uint64_t>(value); };
+    return std::ranges::equal(one, other, {}, bits, bits);
+}
+
+void sort_by_time(std::vector<Metric>& metrics) { std::ranges::stable_sort(metrics, {}, &Metric::time); }
+
+}  // namespace
+
+EdgeNode::EdgeNode(ControlPort& port, const ProcessImage& image, NodeDriver& driver, const NodeOptions& options,
+                   Bookmark start)
+    : port_(port),
+      image_(image),
+      driver_(driver),
+      options_(options),
+      sent_(std::move(start), options.primary_host ? options.resend : 0s) {
+    port.subscribe(*this);
+    EdgeNode::on_directory(port.directory());
+}
+
+std::string EdgeNode::death_certificate(UtcTime time, std::uint8_t session) {
+    return encode_payload(time, std::nullopt, std::array{session_metric(time, session)});
+}
+
+void EdgeNode::on_directory(const Directory& directory) {
+    PlantMetrics listed = metrics_of(directory);
+    needs_birth_ |= listed != metrics_;
+    metrics_ = std::move(listed);
+    // For an observer, opening a valve only brings its status. Otherwise it would take charge of it.
+    for (const FlowEntry& entry : directory.flows) {
+        if (!options_.allow_writes) port_.open(entry.spec.id);
+    }
+}
+
+void EdgeNode::on_connected(std::uint8_t session) {
+    on_disconnected();
+    session_ = session;
+    phase_ = options_.primary_host ? Phase::awaiting_host : Phase::unborn;
+}
+
+void EdgeNode::on_disconnected() {
+    phase_ = Phase::disconnected;
+    host_since_.reset();
+    unanswered_since_.reset();
+    page_.reset();
+    sent_.take_back();
+    driver_.follow(std::nullopt);
+}
+
+void EdgeNode::on_answer() {
+    if (!unanswered_since_) return;
+    const Duration took = port_.now() - *std::exchange(unanswered_since_, std::nullopt);
+    most_rows_ = std::clamp(took > slow_answer ? most_rows_ / 2 : most_rows_ + fewest_rows, fewest_rows, largest_rows);
+    sent_.confirm(port_.now());
+}
+
+bool EdgeNode::on_host_state(const std::string& text) {
+    const nlohmann::json state = nlohmann::json::parse(text, nullptr, false);
+    if (!state.contains("online") || !state["online"].is_boolean() || !state.contains("timestamp") ||
+        !state["timestamp"].is_number_unsigned())
+        return false;
+    const bool is_online = state["online"];
+    const std::uint64_t since = state["timestamp"];
+    // The will of an earlier session may come after the birth of a later one.
+    if (phase_ == Phase::disconnected || since < host_since_) return true;
+    const bool is_same_session = std::exchange(host_since_, since) == since;
+    if (!is_born()) {
+        phase_ = is_online ? Phase::unborn : Phase::awaiting_host;
+    } else if (!is_online || !is_same_session) {
+        // A will has its session's timestamp. A host that takes its leave gives the present time, and has missed
+        // nothing.
+        if (is_online || is_same_session) sent_.rewind(port_.now());
+        on_disconnected();
+        driver_.hang_up();
+    }
+    return true;
+}
+
+void EdgeNode::on_reading(const Reading& reading) {
+    if (!is_born()) return;
+    readings_.push_back(reading);
+    while (readings_.front().handed_over + longest_wait_for_broker < reading.handed_over) readings_.pop_front();
+}
+
+void EdgeNode::on_status(const FlowStatus& status) {
+    if (is_born()) statuses_.emplace_back(driver_.time_of_day(), status);
+}
+
+void EdgeNode::poll() {
+    if (unanswered_since_ || (phase_ != Phase::unborn && !is_born())) return;
+    const Instant now = port_.now();
+    const Duration since_last = std::min(now - std::exchange(last_batch_, now), slow_answer);
+    if (phase_ == Phase::unborn || needs_birth_) {
+        publish_birth();
+    } else {
+        std::vector<Metric> batch;
+        add_statuses(batch);
+        add_readings(batch);
+        add_changes(batch);
+        const std::size_t paced = 1 + historical_rows_a_second * since_last / 1s;
+        if (!add_history(std::min(most_rows_, paced), batch) && batch.empty()) return;
+        publish_data(std::move(batch));
+    }
+    unanswered_since_ = now;
+    driver_.probe();
+}
+
+void EdgeNode::publish_birth() {
+    if (std::exchange(phase_, Phase::born) == Phase::unborn) {
+        most_rows_ = fewest_rows;
+        driver_.follow(sent_.bookmark().cursor);
+    }
+    needs_birth_ = false;
+    // These are older than the birth, so history brings them.
+    readings_.clear();
+    statuses_.clear();
+    const UtcTime today = driver_.time_of_day();
+    std::vector<Metric> birth{session_metric(today, session_),
+                              {std::string(rebirth_name), {}, today, DataType::boolean, 0.0}};
+    for (const auto& [flow, metrics] : metrics_) {
+        const bool is_writable = options_.allow_writes && metrics.format().flow().direction == Direction::down;
+        metrics.declare_values(restate(flow, image_.sample(flow, port_.now())), is_writable, birth);
+        const FlowStatus status = port_.status(flow);
+        metrics.declare_status(today, status, birth);
+        shown_[flow].state = status.state;
+        shown_[flow].reason = status.reason;
+    }
+    sort_by_time(birth);
+    sequence_ = 0;
+    driver_.publish("NBIRTH", encode_payload(today, sequence_++, birth));
+}
+
+void EdgeNode::publish_data(std::vector<Metric> batch) {
+    sort_by_time(batch);
+    for (std::span rest(batch); !rest.empty();) {
+        const std::size_t count = std::min(rest.size(), metrics_in_a_message);
+        driver_.publish("NDATA", encode_payload(driver_.time_of_day(), sequence_++, rest.first(count)));
+        rest = rest.subspan(count);
+    }
+}
+
+const Datum& EdgeNode::restate(FlowId flow, Sample sample) {
+    // Hosts may ignore a value that is dated before the last. No reading that has yet to come is older than D.
+    Datum& shown = shown_[flow].datum;
+    const UtcTime time = std::max(shown.time + 1ms, driver_.time_of_day() - metrics_.at(flow).format().flow().deadline);
+    return shown = {time, std::move(sample.numbers), sample.quality};
+}
+
+void EdgeNode::add_readings(std::vector<Metric>& batch) {
+    for (const Reading& reading : std::exchange(readings_, {})) {
+        const auto listed = metrics_.find(reading.flow);
+        if (listed == metrics_.end()) continue;
+        const PayloadFormat& format = listed->second.format();
+        Shown& shown = shown_[reading.flow];
+        const bool is_fresh = port_.now() - reading.sent_after <= stale_after(format.flow());
+        // With a long deadline, history may have been quicker.
+        if (!is_fresh || reading.serial <= shown.last_historical || !sent_.add({reading.flow}, reading.serial))
+            continue;
+        Values values = format.unpack(reading.payload);
+        const Quality quality = quality_of(values, true, shown.state);
+        shown.datum = {reading.sampled, std::move(values.numbers), quality, reading.serial};
+        listed->second.add_values(shown.datum, batch);
+        ++counts_.live;
+    }
+}
+
+void EdgeNode::add_statuses(std::vector<Metric>& batch) {
+    for (const auto& [time, status] : std::exchange(statuses_, {})) {
+        Shown& shown = shown_[status.flow];
+        if (!metrics_.contains(status.flow) || (shown.state == status.state && shown.reason == status.reason)) continue;
+        shown.state = status.state;
+        shown.reason = status.reason;
+        metrics_.at(status.flow).add_status(time, status, batch);
+    }
+}
+
+void EdgeNode::add_changes(std::vector<Metric>& batch) {
+    const Instant now = port_.now();
+    if (now < last_sweep_ + sweep_gap) return;
+    last_sweep_ = now;
+    for (const auto& [flow, metrics] : metrics_) {
+        Sample sample = image_.sample(flow, now);
+        const Datum& shown = shown_[flow].datum;
+        if (sample.quality != shown.quality || !are_same(sample.numbers, shown.numbers))
+            metrics.add_values(restate(flow, std::move(sample)), batch);
+    }
+}
+
+bool EdgeNode::add_history(std::size_t rows, std::vector<Metric>& batch) {
+    bool has_passed = false;
+    for (;; has_passed = true) {
+        if (!page_) {
+            page_ = driver_.next_page();
+            next_row_ = 0;
+        }
+        // A new flow's rows have to wait for its birth.
+        if (!page_ || page_->lists > port_.directory().version) return has_passed;
+        for (; next_row_ < page_->page.rows.size(); ++next_row_) {
+            if (rows == 0) return has_passed;
+            if (add_row(page_->page.rows[next_row_], batch)) --rows;
+        }
+        sent_.pass(std::exchange(page_, std::nullopt)->page);
+    }
+}
+
+bool EdgeNode::add_row(const HistoryRow& row, std::vector<Metric>& batch) {
+    const auto listed = metrics_.find(row.flow);
+    const bool may_not_have_moved = row.kind == RowKind::command && row.code != number(CommandOutcome::confirmed);
+    if (listed == metrics_.end() || may_not_have_moved || !sent_.add(SentRows::series_of(row), row.serial))
+        return false;
+    const PayloadFormat& format = listed->second.format();
+    Values values = row.payload.empty() ? Values{} : format.unpack(row.payload);
+    const Quality quality = quality_of(values, row, format.flow().direction);
+    listed->second.add_values({row.at, std::move(values.numbers), quality, row.serial, true}, batch);
+    std::optional<Serial>& last = shown_[row.flow].last_historical;
+    last = std::max(last, std::optional(row.serial));
+    ++counts_.historical;
+    return true;
+}
+
+}  // namespace punctual::bridge::sparkplug

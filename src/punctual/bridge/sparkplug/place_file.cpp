@@ -1,0 +1,86 @@
+#include "punctual/bridge/sparkplug/place_file.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <boost/crc.hpp>
+
+#include "punctual/host/log_line.hpp"
+#include "punctual/net/files.hpp"
+#include "punctual/plant/plant.hpp"
+
+namespace punctual::bridge::sparkplug {
+namespace {
+
+/// A change of `StoredPlace` needs another version here, and a reader of this one.
+constexpr std::string_view place_heading = "punctual sparkplug place 1\n";
+
+struct StoredPlace {
+    struct Series {
+        Bookmark::Series key;
+        NumberSet serials;
+        static auto fields(auto& self) { return std::tie(self.key.flow, self.key.of_fail_safes, self.serials); }
+    };
+    std::uint8_t next_session = 0;
+    HistoryCursor cursor;
+    std::vector<Series> beyond;
+    static auto fields(auto& self) {
+        return std::tie(self.next_session, self.cursor.from, self.cursor.until, self.cursor.batches, self.cursor.ahead,
+                        self.beyond);
+    }
+};
+
+std::string text_of_place(const Place& place) {
+    StoredPlace stored{place.next_session, place.bookmark.cursor};
+    for (const auto& [key, serials] : place.bookmark.beyond) stored.beyond.push_back({key, serials});
+    Buffer bytes = encoded(stored);
+    boost::crc_32_type crc;
+    crc.process_bytes(bytes.data(), bytes.size());
+    encode(bytes, std::uint32_t{crc.checksum()});
+    return std::string(place_heading).append(bytes.begin(), bytes.end());
+}
+
+std::optional<Place> place_in(const std::string& text) {
+    if (!text.starts_with(place_heading)) return std::nullopt;
+    const Buffer bytes(text.begin() + place_heading.size(), text.end());
+    codec::Decoder decoder(bytes);
+    StoredPlace stored;
+    decoder.take(stored);
+    Place place{{stored.cursor}, stored.next_session};
+    for (const auto& [key, serials] : stored.beyond) place.bookmark.beyond[key] = serials;
+    return decoder.ok() && text_of_place(place) == text ? std::optional(place) : std::nullopt;
+}
+
+}  // namespace
+
+std::optional<Place> PlaceFile::read() const {
+    if (access(absolute(path_).parent_path().c_str(), W_OK) != 0)
+        throw BadInput(fmt::format("{}: can't be written; name another file with --place", path_.string()));
+    if (!exists(path_)) return std::nullopt;
+    if (auto place = place_in(net::read_file(path_))) return place;
+    throw BadInput(
+        fmt::format("{}: is damaged, or no file of `mqtt --sparkplug`. Without it, the bridge begins at the present",
+                    path_.string()));
+}
+
+void PlaceFile::keep(const Place& place) {
+    if (!write_.is_done()) return;
+    write_.start([path = path_, has_failed = has_failed_, text = text_of_place(place)] {
+        try {
+            net::write_private_file(path, text);
+            *has_failed = false;
+        } catch (const std::system_error& error) {
+            if (!std::exchange(*has_failed, true))
+                host::log_line(fmt::format("{}; after a restart, the bridge would repeat rows", error.what()));
+        }
+    });
+}
+
+void PlaceFile::finish(const Place& place) {
+    constexpr Duration patience = 5s;
+    if (!write_.is_done(patience)) return;
+    keep(place);
+    write_.is_done(patience);
+}
+
+}  // namespace punctual::bridge::sparkplug
