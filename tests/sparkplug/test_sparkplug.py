@@ -73,13 +73,14 @@ class Sparkplug(ServingTest):
         eventually(lambda: len(self.attempt("history", "PT-1.PV")) >= before + rows)
 
     def repeats(self, flow: str = "PT-1.PV", name: str = PRESSURE) -> int:
-        """Waits until the host has each stored reading from its first to its latest, and returns how many it got twice."""
+        """Waits until the host has each stored reading from its first to its latest. Returns how many came twice."""
         last = self.await_reading(name).properties["serial"]
         first = self.host.rows(name)[0].properties["serial"]
 
         def stored() -> dict[int, dict[str, Any]] | None:
             rows = {row["serial"]: row for row in self.attempt("history", flow) if first <= row["serial"] <= last}
-            return rows if last in rows and set(rows) <= {row.properties["serial"] for row in self.host.rows(name)} else None
+            serials = {row.properties["serial"] for row in self.host.rows(name)}
+            return rows if last in rows and set(rows) <= serials else None
 
         rows = eventually(stored)
         heard = [point for point in self.host.rows(name) if first <= point.properties["serial"] <= last]
@@ -186,11 +187,11 @@ class Sparkplug(ServingTest):
             self.host.command({"alias": self.host.declared[VALVE]["alias"], "type": "Double", "value": 42.5},
                               {"name": "PV-1.TWO/speed", "type": "Int16", "value": -3},
                               {"name": "PV-1.TWO/run", "type": "Boolean", "value": True})
-            return all((value, is_historical) in [(point.value, point.is_historical) for point in self.host.points[name]]
+            return all((value, is_historical) in [(each.value, each.is_historical) for each in self.host.points[name]]
                        for name, value in ((VALVE, 42.5), ("PV-1.TWO/speed", -3)) for is_historical in (False, True))
 
         eventually(moves)
         self.assertEqual({row["issuer"] for row in self.attempt("history", "--kind", "commands")},
                          {f"operator for 127.0.0.1:{self.port}"})
         self.assertEqual(eventually(lambda: self.host.shows(VALVE, "fail_safe")).value, 0)
-        eventually(lambda: self.host.rows(VALVE)[-1].properties["condition"] == "fail_safe")
+        eventually(lambda: bool(self.host.rows(VALVE)[-1].properties["condition"] == "fail_safe"))
