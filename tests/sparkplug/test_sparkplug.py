@@ -134,7 +134,6 @@ class Sparkplug(ServingTest):
         (self.plant / "flows.csv").write_text(FLOWS.replace("PT-3", "PT-4").replace("0,10,bar", "0,20,bar"))
         self.punctual("apply", self.plant)
         self.assertEqual(self.repeats("PT-4.PV", "PT-4.PV/value"), 0)
-        self.assertNotIn("PT-3.PV/value", self.host.declared)
         self.assertEqual(self.host.declared[PRESSURE]["properties"]["engHigh"]["value"], 20)
         self.assertEqual(self.repeats(), in_doubt)
 
@@ -149,11 +148,18 @@ class Sparkplug(ServingTest):
         self.host.connect()
         in_doubt = self.repeats()
         self.assertLessEqual(in_doubt, LARGEST_BATCH)
+        self.assertIn("another bridge", self.punctual("mqtt", "--broker", str(self.port), "--sparkplug", NODE, status=2))
         self.finish(bridge, interrupt=True)
         self.await_stored(10)
+        (self.plant / "flows.csv").write_text(FLOWS.replace("PT/2", "PT-2.NEW"))
+        self.punctual("apply", self.plant)
+        last = self.attempt("history", "PT/2")[-1]
         self.start_bridge()
+        row = eventually(lambda: next((row for row in self.host.rows("PT%2F2/flow")
+                                       if row.properties["serial"] == last["serial"]), None))
+        self.assertAlmostEqual(row.value, last["value"], 4)
         self.assertEqual(self.repeats(), in_doubt)
-        self.assertEqual(self.host.births, [0, 1, 2])
+        self.assertEqual(sorted(set(self.host.births)), [0, 1, 2])
 
     def test_nothing_is_missing_after_the_death_of_a_frozen_host_or_of_the_bridge(self) -> None:
         bridge = self.start_bridge()
@@ -173,7 +179,7 @@ class Sparkplug(ServingTest):
         self.assertFalse(self.host.points[VALVE][0].properties["readOnly"])
         for metric, age_s, said in (({"name": VALVE, "type": "Float", "value": 99}, 5, "timestamp"),
                                     ({"name": VALVE, "type": "Float", "value": 101}, 0, '"PV-1.OUT": 101'),
-                                    ({"name": PRESSURE, "type": "Float", "value": 1}, 0, "no valve's value"),
+                                    ({"name": PRESSURE, "type": "Float", "value": 1}, 0, "no value of a valve"),
                                     ({"name": "PV-1.TWO/run", "type": "Boolean", "value": True}, 0, "each of its")):
 
             def is_refused() -> bool:

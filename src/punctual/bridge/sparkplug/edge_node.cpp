@@ -4,6 +4,9 @@
 #include <bit>
 #include <nlohmann/json.hpp>
 
+#include "punctual/core/lineage.hpp"
+#include "punctual/values/revisions.hpp"
+
 namespace punctual::bridge::sparkplug {
 namespace {
 
@@ -49,8 +52,11 @@ std::string EdgeNode::death_certificate(UtcTime time, std::uint8_t session) {
 
 void EdgeNode::on_directory(const Directory& directory) {
     PlantMetrics listed = metrics_of(directory);
-    needs_birth_ |= listed != metrics_;
+    if (listed == metrics_) return;
     metrics_ = std::move(listed);
+    removed_.clear();
+    knows_pages_flows_ = false;
+    needs_birth_ = true;
     // For an observer, opening a valve only brings its status. Otherwise it would take charge of it.
     for (const FlowEntry& entry : directory.flows) {
         if (!options_.allow_writes) port_.open(entry.spec.id);
@@ -150,6 +156,7 @@ void EdgeNode::publish_birth() {
         shown_[flow].state = status.state;
         shown_[flow].reason = status.reason;
     }
+    for (const auto& [flow, metrics] : removed_) metrics.declare_values({today}, false, birth);
     sort_by_time(birth);
     sequence_ = 0;
     driver_.publish("NBIRTH", encode_payload(today, sequence_++, birth));
@@ -217,9 +224,12 @@ bool EdgeNode::add_history(std::size_t rows, std::vector<Metric>& batch) {
         if (!page_) {
             page_ = driver_.next_page();
             next_row_ = 0;
+            knows_pages_flows_ = false;
         }
         // A new flow's rows have to wait for its birth.
         if (!page_ || page_->lists > port_.directory().version) return has_passed;
+        if (!std::exchange(knows_pages_flows_, true)) recall_removed_flows();
+        if (needs_birth_) return has_passed;
         for (; next_row_ < page_->page.rows.size(); ++next_row_) {
             if (rows == 0) return has_passed;
             if (add_row(page_->page.rows[next_row_], batch)) --rows;
@@ -228,11 +238,30 @@ bool EdgeNode::add_history(std::size_t rows, std::vector<Metric>& batch) {
     }
 }
 
+void EdgeNode::recall_removed_flows() {
+    std::map<FlowId, Payload> unknown;
+    for (const HistoryRow& row : std::span(page_->page.rows).subspan(next_row_)) {
+        if (metrics_.contains(row.flow) || removed_.contains(row.flow) || sent_.has(row)) continue;
+        Payload& example = unknown[row.flow];
+        if (example.empty()) example = row.payload;
+    }
+    if (unknown.empty()) return;
+    for (const FlowEntry& flow : with_removed(port_.directory()).flows) {
+        const auto example = unknown.find(flow.spec.id);
+        if (example == unknown.end()) continue;
+        const PastFormat past = PastFormats(port_.directory(), flow.spec.id).format_of(example->second);
+        FlowSpec spec = flow.spec;
+        spec.payload_bytes = static_cast<std::uint8_t>(example->second.size());
+        removed_.try_emplace(spec.id, flow.name, PayloadFormat(spec, past.format.instrument()));
+        needs_birth_ = true;
+    }
+}
+
 bool EdgeNode::add_row(const HistoryRow& row, std::vector<Metric>& batch) {
-    const auto listed = metrics_.find(row.flow);
+    const PlantMetrics& born = metrics_.contains(row.flow) ? metrics_ : removed_;
+    const auto listed = born.find(row.flow);
     const bool may_not_have_moved = row.kind == RowKind::command && row.code != number(CommandOutcome::confirmed);
-    if (listed == metrics_.end() || may_not_have_moved || !sent_.add(SentRows::series_of(row), row.serial))
-        return false;
+    if (listed == born.end() || may_not_have_moved || !sent_.add(SentRows::series_of(row), row.serial)) return false;
     const PayloadFormat& format = listed->second.format();
     Values values = row.payload.empty() ? Values{} : format.unpack(row.payload);
     const Quality quality = quality_of(values, row, format.flow().direction);

@@ -68,6 +68,7 @@ public:
 
     [[nodiscard]] bool is_born() const { return phase_ == Phase::born; }
     [[nodiscard]] bool awaits_host() const { return phase_ == Phase::awaiting_host; }
+    [[nodiscard]] bool has_heard_host() const { return host_since_.has_value(); }
     /// When the batch was sent that the broker has yet to answer for, if there is one.
     [[nodiscard]] std::optional<Instant> unanswered_since() const { return unanswered_since_; }
     /// Call it only while no batch is unanswered.
@@ -98,6 +99,8 @@ private:
     void add_changes(std::vector<Metric>& batch);
     /// Returns whether the bookmark is to move.
     bool add_history(std::size_t rows, std::vector<Metric>& batch);
+    /// Asks for a birth that has the removed flows of which the page has rows to send.
+    void recall_removed_flows();
     bool add_row(const HistoryRow& row, std::vector<Metric>& batch);
     /// Makes the flow's present values the shown ones.
     const Datum& restate(FlowId flow, Sample sample);
@@ -108,6 +111,7 @@ private:
     NodeOptions options_;
     SentRows sent_;
     PlantMetrics metrics_;
+    PlantMetrics removed_;  ///< They stay in births until the lists change again.
     std::map<FlowId, Shown> shown_;
 
     Phase phase_ = Phase::disconnected;
@@ -120,6 +124,7 @@ private:
     std::vector<std::pair<UtcTime, FlowStatus>> statuses_;
     std::optional<FollowedPage> page_;
     std::size_t next_row_ = 0;
+    bool knows_pages_flows_ = false;
     std::optional<Instant> unanswered_since_;
     Instant last_batch_;
     Instant last_sweep_;

@@ -34,9 +34,9 @@ void HostWrites::take(const HostCommand& command, UtcTime today, const Reception
             const auto [valve, place] = *target;
             written[valve][place] = write.number(metrics_.at(valve).type_of(place));
         } else {
-            refuse_(fmt::format("{} is no valve's value", write.name.empty()
-                                                              ? fmt::format("alias {}", write.alias.value_or(0))
-                                                              : shown(write.name)));
+            refuse_(
+                fmt::format("{} is no value of a valve that this bridge may use",
+                            write.name.empty() ? fmt::format("alias {}", write.alias.value_or(0)) : shown(write.name)));
         }
     }
     for (const auto& [valve, by_place] : written) {

@@ -1,12 +1,10 @@
 #include "punctual/bridge/sparkplug/place_file.hpp"
 
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <boost/crc.hpp>
 
 #include "punctual/host/log_line.hpp"
-#include "punctual/net/files.hpp"
 #include "punctual/plant/plant.hpp"
 
 namespace punctual::bridge::sparkplug {
@@ -53,9 +51,16 @@ std::optional<Place> place_in(const std::string& text) {
 
 }  // namespace
 
+PlaceFile::PlaceFile(std::filesystem::path path) : path_(std::move(path)) {
+    try {
+        lock_ = net::open_file(path_.string() + ".lock", O_RDWR | O_CREAT);
+    } catch (const std::system_error& error) {
+        throw BadInput(fmt::format("{}: {}; name another file with --place", path_.string(), error.code().message()));
+    }
+    if (!net::try_lock(lock_)) throw BadInput(fmt::format("{}: another bridge is using it", path_.string()));
+}
+
 std::optional<Place> PlaceFile::read() const {
-    if (access(absolute(path_).parent_path().c_str(), W_OK) != 0)
-        throw BadInput(fmt::format("{}: can't be written; name another file with --place", path_.string()));
     if (!exists(path_)) return std::nullopt;
     if (auto place = place_in(net::read_file(path_))) return place;
     throw BadInput(

@@ -4,6 +4,7 @@
 
 #include "punctual/bridge/sparkplug/sent_rows.hpp"
 #include "punctual/client/background_write.hpp"
+#include "punctual/net/files.hpp"
 
 namespace punctual::bridge::sparkplug {
 
@@ -15,9 +16,10 @@ struct Place {
 
 class PlaceFile {
 public:
-    explicit PlaceFile(std::filesystem::path path) : path_(std::move(path)) {}
+    /// Throws BadInput if it can't be written, or another bridge has it.
+    explicit PlaceFile(std::filesystem::path path);
 
-    /// Nothing if there is no file. Throws BadInput if it is damaged, or if its folder can't be written.
+    /// Nothing if there is no file. Throws BadInput if it is damaged.
     [[nodiscard]] std::optional<Place> read() const;
     /// Writes it on another thread, unless the last write is still under way. A failure is logged.
     void keep(const Place& place);
@@ -26,6 +28,7 @@ public:
 
 private:
     std::filesystem::path path_;
+    net::Descriptor lock_;  ///< Of another file, since each write replaces this one.
     std::shared_ptr<bool> has_failed_ = std::make_shared<bool>();  ///< The writing thread's.
     client::BackgroundWrite write_;
 };

@@ -12,6 +12,11 @@ bool SentRows::add(const Bookmark::Series& series, Serial serial) {
     return true;
 }
 
+bool SentRows::has(const HistoryRow& row) const {
+    const auto sent = now_.beyond.find(series_of(row));
+    return sent != now_.beyond.end() && sent->second.contains(row.serial);
+}
+
 void SentRows::remove(const std::map<Bookmark::Series, NumberSet>& rows) {
     for (const auto& [series, serials] : rows) {
         const auto sent = now_.beyond.find(series);

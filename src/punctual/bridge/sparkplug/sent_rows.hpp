@@ -28,6 +28,7 @@ public:
 
     /// Counts a row into the batch. False if it has been sent already.
     bool add(const Bookmark::Series& series, Serial serial);
+    [[nodiscard]] bool has(const HistoryRow& row) const;
     /// The batch has the last of this page's rows that were still to be sent.
     void pass(HistoryPage page) { passed_.push_back(std::move(page)); }
     /// The broker has had the batch.

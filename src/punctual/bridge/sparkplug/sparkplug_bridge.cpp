@@ -213,7 +213,8 @@ void SparkplugBridge::tell_news() {
     const bool is_well = node_->is_born() && !is_stalled && known_connection_;
     std::string news = fmt::format("online as {}/{}", options_.group, options_.node);
     if (node_->awaits_host()) {
-        news = "waiting for the primary host " + shown(*options_.node_options.primary_host);
+        news = fmt::format("waiting for the primary host {}, {}", shown(*options_.node_options.primary_host),
+                           node_->has_heard_host() ? "which is offline" : "of which the broker has no state");
     } else if (is_well) {
         is_too_large_ = false;
     } else if (is_stalled || !broker_->is_up() || is_too_large_) {
