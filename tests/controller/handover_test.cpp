@@ -113,6 +113,34 @@ TEST_P(Handover, ToAnOperatorAndBackCostsTheLoopOneCommandEachWay) {
     expect_one_command_lost_at_most(primary);
 }
 
+struct SingleCommand : testing::Test, Bench {
+    /// From the start of a sender until it has the valve. These gateways tell their routes once a second, 200 ms later.
+    Duration time_to_take() {
+        run_for(2s - now.time_since_epoch() % 1s - 100ms);
+        const Instant start = now;
+        const Seat& sender = add({valve}, {.sends_openings = true});
+        for (int i = 0; i < 3000 && !sender.controller.status(valve).in_charge; ++i) run_for(1ms);
+        return now - start;
+    }
+};
+
+TEST_F(SingleCommand, TakesAValveAtOnceThatNobodyHasHad) { EXPECT_LT(time_to_take(), owner_silence / 2); }
+
+TEST_F(SingleCommand, TakesAValveAtOnceWhoseHolderHasEnded) {
+    Seat& holder = add({valve});
+    run_for(5s);
+    kill(holder);
+    for (FakeGateway& gateway : gateways) gateway.saw_stop = {1};
+    EXPECT_LT(time_to_take(), owner_silence / 2);
+}
+
+TEST_F(SingleCommand, WaitsForAHolderThatMayBeAboutToReturn) {
+    Seat& holder = add({valve});
+    run_for(5s);
+    holder.running = false;
+    EXPECT_GE(time_to_take(), owner_silence);
+}
+
 TEST_P(Handover, GoesBackToTheControllerThatWasOustedLast) {
     Seat& sender = add({valve});
     for (Seat* holder : {&standby, &primary, &standby}) {

@@ -104,6 +104,21 @@ void set_radio_link(Cluster& cluster, std::size_t gateway, bool up) {
     cluster.act(gateway, [up](WiredSide& side, Instant now) { side.on_radio_link(now, up); });
 }
 
+TEST(Pulses, BringANewClientTheWaysDownThatAreStillCurrent) {
+    for (const auto& [age, told] : {std::pair{500ms, 1}, {1100ms, 0}}) {
+        Cluster cluster(3);
+        cluster.power_off(0);
+        cluster.partition({cluster.client()});
+        cluster.start(0);
+        cluster.run_for(200ms);
+        cluster.act(0, [](WiredSide& side, Instant now) { side.on_route_down(now, valve, PathReport{}, 10ms); });
+        cluster.run_for(age);
+        cluster.partition({});
+        cluster.run_for(400ms);
+        EXPECT_EQ(cluster.routes.size(), told);
+    }
+}
+
 TEST(Pulses, OfAGatewayThatHasLostItsRadiosSaySoAndItOffersNoWayDown) {
     Cluster cluster(3);
     set_radio_link(cluster, 0, false);

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "punctual/core/status_timing.hpp"
+
 namespace punctual {
 namespace {
 
@@ -118,6 +120,7 @@ void Clients::add(Instant now, const Proof& proof) {
 }
 
 void Clients::add(Instant now, const wire::RouteDown& route) {
+    last_routes_[route.flow] = {now, route};
     held_.routes.push_back(route);
     hold(now);
 }
@@ -141,8 +144,18 @@ void Clients::tell_all(const wire::DirectoryUpdate& lists) {
 void Clients::expect_back(Instant now) { expected_until_ = now + redial_time; }
 
 void Clients::catch_up(Instant now, Client& client) {
-    if (!client.takes_evidence(now) || !std::exchange(client.behind, false)) return;
-    for (const wire::Evidence& evidence : missed_) send(client, evidence);
+    if (!client.takes_evidence(now)) return;
+    if (std::exchange(client.behind, false)) {
+        for (const wire::Evidence& evidence : missed_) send(client, evidence);
+    }
+    if (!std::exchange(client.has_routes, true)) tell_routes(now, client);
+}
+
+void Clients::tell_routes(Instant now, const Client& client) {
+    std::erase_if(last_routes_, [&](const auto& each) { return each.second.first + timing::way_down_gap < now; });
+    wire::Evidence evidence;
+    for (const auto& [flow, last] : last_routes_) evidence.routes.push_back(last.second);
+    if (!evidence.routes.empty()) send(client, evidence);
 }
 
 void Clients::send(const Client& client, const wire::Evidence& evidence) {

@@ -31,6 +31,7 @@ public:
         std::string refusal;  ///< Why it is turned away.
         bool saving = false;  ///< By its last word, it sends this gateway each of its checkpoints.
         bool behind = false;  ///< It has yet to get what came while its link was down.
+        bool has_routes = false;
 
         /// A client that has stopped is sent nothing but pulses: all else would be stale when it went on.
         [[nodiscard]] bool listens(Instant now) const { return hello && now - heard_at <= 1s && clock.fresh(now); }
@@ -113,6 +114,8 @@ private:
     }
 
     void hold(Instant now);
+    /// So that a new client need not wait for their next repeat.
+    void tell_routes(Instant now, const Client& client);
     void note_serial(FlowId flow, Serial next_serial);
     void send(const Client& client, const wire::Evidence& evidence);
 
@@ -129,6 +132,7 @@ private:
         Duration time{};
     };
     std::map<FlowId, ReportedWatchdog> watchdogs_;
+    std::map<FlowId, std::pair<Instant, wire::RouteDown>> last_routes_;
     bool is_parting_ = false;
     Instant expected_until_ = Instant::min();
     Instant deliver_at_ = never;

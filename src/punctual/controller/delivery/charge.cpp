@@ -61,6 +61,10 @@ void Charge::on_serial(Serial next_serial) {
     if (next_ && next_serial > *next_) lose();
 }
 
+void Charge::on_holder(std::uint64_t controller, Serial next_serial) {
+    if (term_of(next_serial) >= last_holder_.first) last_holder_ = {term_of(next_serial), controller};
+}
+
 bool Charge::on_claim(const wire::Claim& claim, bool has_way) {
     const Term term = term_of(claim.next_serial);
     if (term < term_of(highest_) || (next_ && claim.next_serial <= *next_)) return false;
@@ -130,12 +134,25 @@ bool Charge::is_blocked(Lookout& lookout, bool has_way) const {
     });
 }
 
-bool Charge::has_let_others_go_first(Lookout& lookout) const {
+Term Charge::highest_term() const {
+    Term highest = term_of(highest_);
+    for (const GatewayLink& gateway : around_.gateways.all()) highest = std::max(highest, owner_at(gateway).highest);
+    return highest;
+}
+
+bool Charge::is_abandoned() const {
+    const auto [term, controller] = last_holder_;
+    return highest_term() == term && (term == 0 || around_.others.stopped(controller));
+}
+
+bool Charge::has_let_others_go_first(Lookout& lookout, bool has_way) const {
     const Duration long_wire = around_.gateways.long_wire();
     const bool is_primary = around_.config.role == ControllerRole::primary;
     // The holder may have been cut off from these gateways as this controller was, and be about to return.
     const Instant listened = listening_since() + owner_silence;
-    if (!lookout.passed(listened)) return false;
+    // Only a sender of single commands is in a hurry. Controllers that start together sort themselves out meanwhile.
+    const bool may_hurry = around_.config.sends_openings && has_way && (is_asking() || is_abandoned());
+    if (!may_hurry && !lookout.passed(listened)) return false;
     if (!is_primary && !has_seen_holder_ && !lookout.passed(around_.started + standby_courtesy + 2 * long_wire))
         return false;
     if (is_asking() || !is_said([](const wire::Owner& owner) { return owner.others_wait; })) return true;
@@ -150,7 +167,7 @@ bool Charge::may_ask(Lookout& lookout, bool has_way) const {
     if (is_blocked(lookout, has_way) || awaits_way(has_way)) return false;
     const Instant listening = listening_since();
     if (listening == never) return false;
-    return is_insisting() ? lookout.passed(listening + shortest_listening) : has_let_others_go_first(lookout);
+    return is_insisting() ? lookout.passed(listening + shortest_listening) : has_let_others_go_first(lookout, has_way);
 }
 
 bool Charge::is_confirmed() const {
@@ -200,8 +217,7 @@ void Charge::ask() {
     };
     if (is_asking() && !is_outdated(asked) && (!ousts || asked.stance == Stance::ousts) && !is_said(has_passed_it))
         return;
-    Term highest = std::max(term_of(highest_), last_asked_);
-    for (const GatewayLink& gateway : around_.gateways.all()) highest = std::max(highest, owner_at(gateway).highest);
+    const Term highest = std::max(highest_term(), last_asked_);
     // A new term costs the valve a write to its flash, and some programs open a valve for each command.
     const bool resumes = released_at_ == highest_ && highest == term_of(highest_);
     last_asked_ = resumes ? highest : highest + 1;

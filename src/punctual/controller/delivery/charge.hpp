@@ -29,6 +29,8 @@ public:
 
     /// A checkpoint, a gateway or the valve shows that this serial was reached.
     void on_serial(Serial next_serial);
+    /// That controller has saved a checkpoint while in charge.
+    void on_holder(std::uint64_t controller, Serial next_serial);
     /// Another controller says that it is in charge. Returns false if it is one that has been replaced.
     bool on_claim(const wire::Claim& claim, bool has_way);
     /// Call it when a gateway has named another owner, before `review`.
@@ -82,8 +84,11 @@ private:
     [[nodiscard]] auto current_voters(auto test) const;
     [[nodiscard]] bool may_oust(Lookout& lookout, Term term, bool has_way) const;
     [[nodiscard]] bool is_blocked(Lookout& lookout, bool has_way) const;
-    bool has_let_others_go_first(Lookout& lookout) const;
+    /// Nobody has ever had the valve, or the last to have it has ended. So no holder can be about to return.
+    [[nodiscard]] bool is_abandoned() const;
+    bool has_let_others_go_first(Lookout& lookout, bool has_way) const;
     [[nodiscard]] bool may_have_successor() const;
+    [[nodiscard]] Term highest_term() const;
     void ask();
     /// A serial has come to light that the term is not above.
     [[nodiscard]] bool is_outdated(const wire::Interest& asked) const;
@@ -95,6 +100,7 @@ private:
     std::optional<Serial> next_;
     std::optional<Serial> released_at_;
     Serial highest_ = 0;  ///< The next serial of the latest term that is known to have been granted.
+    std::pair<Term, std::uint64_t> last_holder_;  ///< The latest term that a checkpoint shows, and its controller.
     Term last_asked_ = 0;
     Instant insisting_until_ = long_ago;
     std::optional<Stranded> stranded_;

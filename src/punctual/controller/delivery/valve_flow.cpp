@@ -235,6 +235,7 @@ void ValveFlow::on_checkpoint(const wire::Checkpoint& checkpoint) {
     // A gateway's own note of the serials in use has no state.
     const std::optional<SavedBudget> saved = saved_in(checkpoint);
     if (!saved || saved->own.writer == around().config.instance) return;
+    charge_.on_holder(saved->own.writer, checkpoint.next_serial);
     learn_past(*saved);
     const bool news = accounts_.merge(*saved, around().config.instance);
     // Gateways keep only the checkpoint of the controller in charge, so that one has to hold every account.
@@ -432,7 +433,11 @@ bool ValveFlow::has_listened(Lookout& lookout) const {
     return listening != never && lookout.passed(listening + shortest_listening);
 }
 
-bool ValveFlow::may_be_fenced() const { return around().now < around().gateways.back_at() + shortest_listening; }
+bool ValveFlow::may_be_fenced() const {
+    const Instant back = around().gateways.back_at();
+    // A term that was won since then is the latest.
+    return around().now < back + shortest_listening && !(charge_.held() && took_charge_ >= back);
+}
 
 bool ValveFlow::has_way() const {
     const Instant now = around().now;
