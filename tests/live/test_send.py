@@ -111,3 +111,26 @@ class Send(ServingTest):
         self.punctual("apply", self.plant)
         self.assertIn("PV-1.OUT", send.communicate(timeout=90)[1])
         self.assertEqual(send.returncode, 2)
+
+    def test_a_hold_keeps_a_valve_past_its_watchdog_and_gives_it_back(self) -> None:
+        self.run_plant()
+        self.start_controller()
+        hold = self.start("send", "PV-1.OUT", "7", "--take-over", "--hold")
+        # The watchdog's time is nine periods.
+        eventually(lambda: self.receipts().count(("PV-1.OUT", 7)) > 12)
+        self.assertIn("confirmed", self.finish(hold, interrupt=True))
+        eventually(lambda: self.receipts()[-1] != ("PV-1.OUT", 7))
+        outcomes = [row["outcome"] for row in self.attempt("history", "PV-1.OUT")]
+        self.assertNotIn("fail_safe", outcomes[outcomes.index("confirmed"):])
+
+    def test_a_hold_ends_when_its_time_is_up_or_another_takes_the_valve_or_its_limit_falls(self) -> None:
+        self.run_plant()
+        self.assertIn("confirmed", self.punctual("send", "PV-1.OUT", "1", "--for", "0", "--wait", "60"))
+        first = self.start("send", "PV-1.OUT", "2", "--hold", "--wait", "60")
+        eventually(lambda: ("PV-1.OUT", 2) in self.receipts())
+        second = self.start("send", "PV-1.OUT", "3", "--hold", "--take-over")
+        self.assertEqual(first.wait(60), 1)
+        eventually(lambda: ("PV-1.OUT", 3) in self.receipts())
+        (self.plant / "flows.csv").write_text(FLOWS.replace(",q\n", ",q,max\n").replace("250,500,0.9", "250,500,0.9,2"))
+        self.punctual("apply", self.plant)
+        self.assertEqual(second.wait(60), 1)

@@ -36,6 +36,8 @@ public:
         arguments.flag("--hex", hex_, "The value is the whole payload, in hexadecimal");
         arguments.flag("--take-over", take_over_, "Take the valve from the controller that has it");
         arguments.flag("--promised", promised_, "Send only once the flow is admitted, which takes some seconds");
+        arguments.flag("--hold", hold_, "Repeat the command in every period until Ctrl-C, as in manual mode");
+        arguments.add("--for", hold_s_, "Hold for this long").between(0, 1e9).called("SECONDS");
         arguments.add("--wait", wait_s_, "How long to wait until the command can be sent")
             .between(0, 3600)
             .called("SECONDS");
@@ -47,6 +49,7 @@ public:
 
     ExitStatus run() override {
         plant_ = area_of_valve(plant_);
+        hold_ = hold_ || hold_s_;
         const auto words = plant_.words();
         if (words.size() < 2 || (hex_ && words.size() > 2))
             throw BadInput("give a flow and a value: punctual send [PLANT] FLOW VALUE...");
@@ -79,6 +82,8 @@ public:
         if (!listed()) throw BadInput(fmt::format("nothing was sent to {}: it was removed meanwhile", shown(words[0])));
         const FlowStatus status = plant.status(flow.id);
         const Payload payload = payload_for(plant, words[0], std::span(words).subspan(1));
+        const std::string shown_name = plant_.area().empty() ? words[0] : full_name(plant_.area(), words[0]);
+        if (hold_ && !stopped && can_send(status)) return hold(loop, plant, shown_name, stopped);
         if (stopped) {
             result_ = {.outcome = CommandOutcome::not_sent, .why = "it was stopped"};
         } else if (plant.spec(words[0]).id != flow.id) {
@@ -98,13 +103,57 @@ public:
         if (!plant.history_kept()) plant.finish(10s);
         if (!plant.history_kept())
             fmt::print(stderr, "No gateway has confirmed this command's row, so history may lack it.\n");
-        print(plant_.area().empty() ? words[0] : full_name(plant_.area(), words[0]), status, result_.value());
+        print(shown_name, status, result_.value());
         return result_->outcome == CommandOutcome::confirmed ? ExitStatus::ok : ExitStatus::broken;
     }
 
 private:
-    void on_command_result(const CommandResult& result) override { result_ = result; }
-    void on_charge(FlowId /*flow*/, bool /*in_charge*/) override { take_over_ = false; }
+    void on_command_result(const CommandResult& result) override {
+        // One that has no receipt ends after later ones that have.
+        if (!result_ || result.id > result_->id) result_ = result;
+    }
+    void on_charge(FlowId /*flow*/, bool in_charge) override {
+        take_over_ = false;
+        was_ousted_ = was_ousted_ || !in_charge;
+    }
+
+    /// Prints the first outcome and each change of it. It never takes back a valve that it has lost.
+    ExitStatus hold(net::Loop& loop, client::ControllerClient& plant, const std::string& name, const bool& stopped) {
+        // The valve stays held even if nobody reads the output any more.
+        static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
+        const auto words = plant_.words();
+        const FlowId flow = plant.flow(words[0]);
+        std::string trouble;
+        was_ousted_ = false;
+        net::Timer next(loop, [&] {
+            try {
+                const Payload payload = payload_for(plant, words[0], std::span(words).subspan(1));
+                if (plant.flow(words[0]) != flow) throw BadInput("it was removed meanwhile");
+                if (!was_ousted_ && plant.status(flow).in_charge) plant.send(flow, payload);
+                next.set_after(plant.spec(words[0]).period);
+            } catch (const BadInput& error) {
+                trouble = error.what();
+            }
+        });
+        next.set_after(0s);
+        const net::MachineTime end = net::machine_now() + from_seconds(hold_s_.value_or(1e9));
+        std::optional<CommandOutcome> told;
+        const auto is_over = [&] { return stopped || was_ousted_ || !trouble.empty(); };
+        const auto has_news = [&] { return result_ && result_->outcome != told; };
+        while (!is_over() && (!told || net::machine_now() < end)) {
+            loop.run_until([&] { return is_over() || has_news(); }, told ? end - net::machine_now() : 1s);
+            if (!has_news() || is_over()) continue;
+            told = result_->outcome;
+            print(name, plant.status(flow), *result_);
+            std::fflush(stdout);
+        }
+        if (was_ousted_ && trouble.empty()) trouble = "another controller has taken it";
+        // The timer goes on commanding until a controller that waits has the valve.
+        plant.finish();
+        fmt::print(stderr, "{} is no longer held{}{}. Unless a controller commands it, its watchdog will fire.\n", name,
+                   trouble.empty() ? "" : ": ", trouble);
+        return trouble.empty() && told == CommandOutcome::confirmed ? ExitStatus::ok : ExitStatus::broken;
+    }
 
     static FlowSpec spec_of(client::ControllerClient& plant, const std::string& name) try {
         return plant.spec(name);
@@ -157,6 +206,9 @@ private:
     bool take_over_ = false;
     bool promised_ = false;
     bool json_ = false;
+    bool hold_ = false;
+    std::optional<double> hold_s_;
+    bool was_ousted_ = false;
     double wait_s_ = 10;
     std::optional<CommandResult> result_;
 };
