@@ -10,6 +10,7 @@
 #include "punctual/client/flow_choice.hpp"
 #include "punctual/host/log_line.hpp"
 #include "punctual/live/bench/stand_in.hpp"
+#include "punctual/live/gateway/flow_metrics.hpp"
 #include "punctual/plant/plant.hpp"
 
 namespace punctual::cli {
@@ -56,7 +57,9 @@ protected:
         return true;
     }
 
-    ExitStatus follow(ControllerRole role, bool print_readings) {
+    ExitStatus follow(ControllerRole role, bool print_readings, const std::optional<net::Endpoint>& metrics = {}) {
+        if (metrics && !area_.empty())
+            throw BadInput("--metrics serves one plant: give an area's own --state or --access");
         const bool commands = role != ControllerRole::observer;
         const client::Access access =
             plant_.access(commands ? LivePlantOptions::Use::commanding : LivePlantOptions::Use::reading);
@@ -69,6 +72,10 @@ protected:
             if (plant.status(flow).in_charge) plant.send(flow, payload);
         });
         const client::FlowChoice chosen(plant.directory(), plant_.words());
+        std::optional<live::FlowMetricsServer> server;
+        if (metrics)
+            server.emplace(
+                loop, plant, [&](const FlowEntry& flow) { return chosen.has(flow); }, *metrics);
         open_flows_ = [&] {
             const auto formats = formats_of(plant.directory());
             std::vector<PayloadFormat> commanded;
@@ -132,19 +139,26 @@ public:
         declare_flows(arguments);
         arguments.flag("--status", status_only_, "Print changes of status, and no readings");
         arguments.flag("--notices", notices_, "Print only what an operator needs: at most ten lines for an upset");
+        arguments
+            .add("--metrics", metrics_,
+                 "As --status, and serve each flow's status to Prometheus; on loopback unless a host is given")
+            .called("[HOST:]PORT");
         arguments.footer(
             "A reading's line has its sample time, flow, value, payload, age at hand-over and flow's state.");
     }
 
     ExitStatus run() override {
-        return on_plants(LivePlantOptions::Use::reading, [this] {
-            return notices_ ? follow_notices() : follow(ControllerRole::observer, !status_only_);
+        const std::optional<net::Endpoint> metrics = endpoint_option("--metrics", metrics_);
+        if (metrics && notices_) throw BadInput("give --metrics or --notices, not both");
+        return on_plants(LivePlantOptions::Use::reading, [&] {
+            return notices_ ? follow_notices() : follow(ControllerRole::observer, !status_only_ && !metrics, metrics);
         });
     }
 
 private:
     bool status_only_ = false;
     bool notices_ = false;
+    std::optional<std::string> metrics_;
 };
 
 class ControllerCommand final : public FollowCommand {

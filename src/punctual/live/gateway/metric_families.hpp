@@ -5,7 +5,7 @@
 
 namespace punctual::live {
 
-/// Gathers one gateway's metrics whose names share a prefix.
+/// Gathers metrics whose names share a prefix. They are labelled with their gateway, if they have one.
 class Families {
 public:
     Families(std::string_view prefix, const std::string& gateway) : prefix_(prefix), gateway_(gateway) {}
@@ -18,7 +18,7 @@ public:
 
     prometheus::ClientMetric& sample(double value) {
         auto& metric = all.back().metric.emplace_back();
-        metric.label.push_back({"gateway", gateway_});
+        if (!gateway_.empty()) metric.label.push_back({"gateway", gateway_});
         metric.counter.value = metric.gauge.value = value;
         return metric;
     }
