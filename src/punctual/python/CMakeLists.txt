@@ -9,12 +9,12 @@ find_package(Python 3.11 REQUIRED COMPONENTS Interpreter Development.Module)
 find_package(pybind11 CONFIG REQUIRED)
 
 set(package ${PROJECT_BINARY_DIR}/python/punctual)
-pybind11_add_module(python_module NO_EXTRAS connection.cpp inbox.cpp module.cpp records.cpp session.cpp)
+pybind11_add_module(python_module NO_EXTRAS connection.cpp device.cpp inbox.cpp module.cpp records.cpp session.cpp)
 target_link_libraries(python_module PRIVATE punctual_client)
 target_link_options(python_module PRIVATE LINKER:--exclude-libs,ALL)
 set_target_properties(python_module PROPERTIES OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY ${package})
 # Bindings only pass calls on, and compile far sooner so.
-set_source_files_properties(module.cpp records.cpp PROPERTIES COMPILE_OPTIONS -O1)
+set_source_files_properties(device.cpp module.cpp records.cpp PROPERTIES COMPILE_OPTIONS -O1)
 
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.py *.pyi *.typed)
 foreach(source IN LISTS sources)

@@ -6,6 +6,7 @@
 #include "punctual/net/credential_file.hpp"
 #include "punctual/plant/plant.hpp"
 #include "punctual/plant/words.hpp"
+#include "punctual/python/device.hpp"
 #include "punctual/python/records.hpp"
 #include "punctual/python/session.hpp"
 
@@ -305,6 +306,7 @@ PYBIND11_MODULE(_native, module) {
     py::register_local_exception_translator(translate);
     Py_AtExit(close_sessions);
     bind_reading(module);
+    bind_device(module);
     py::enum_<RowKind>(module, "RowKind")
         .value("arrival", RowKind::arrival)
         .value("status", RowKind::status)

@@ -121,6 +121,12 @@ py::object to_python(const FlowFailSafe& failed) {
 
 py::object to_python(const PlantChange& change) { return record("PlantChange")(change.version, change.area); }
 
+py::object to_python(const PayloadFormat& format, const Payload& output, bool has_failed_safe) {
+    const std::vector<double> numbers = format.unpack(output).numbers;
+    return record("Output")(numbers.empty() ? py::none() : first(format, numbers), by_name(format, numbers),
+                            has_failed_safe);
+}
+
 py::list to_python(const std::vector<HistoryRow>& rows, const FlowEntry& flow, RowKind asked,
                    const PastFormats& formats) {
     const py::object utc = record("utc");

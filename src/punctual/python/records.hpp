@@ -20,6 +20,8 @@ py::object to_python(const NamedGateway& named);
 py::object to_python(const FlowCharge& charge);
 py::object to_python(const FlowFailSafe& failed);
 py::object to_python(const PlantChange& change);
+/// A valve's output. The payload is empty if it has none yet.
+py::object to_python(const PayloadFormat& format, const Payload& output, bool has_failed_safe);
 py::list to_python(const std::vector<HistoryRow>& rows, const FlowEntry& flow, RowKind asked,
                    const PastFormats& formats);
 

@@ -9,14 +9,15 @@ Durations are in seconds, and times are datetimes with a time zone.
 """
 from ._native import Reading
 from .complex import ComplexClient, connect_complex
+from .device import Device
 from .plant import Event, IncompleteHistory, Plant, Role, connect
 from .records import (ChargeChange, ConfirmedCommand, FailSafe, Flow, FlowState, FlowStatus, GatewayStatus, Outcome,
-                      PlantChange, Quality, StoredCommand, StoredStatus, StoredValue, Variable)
+                      Output, PlantChange, Quality, StoredCommand, StoredStatus, StoredValue, Variable)
 from .valve import Command, CommandError, NotSent, Unconfirmed, Valve
 
 __all__ = [
-    "ChargeChange", "Command", "CommandError", "ComplexClient", "ConfirmedCommand", "Event", "FailSafe", "Flow",
-    "FlowState", "FlowStatus", "GatewayStatus", "IncompleteHistory", "NotSent", "Outcome", "Plant", "PlantChange",
-    "Quality", "Reading", "Role", "StoredCommand", "StoredStatus", "StoredValue", "Unconfirmed", "Valve", "Variable",
-    "connect", "connect_complex",
+    "ChargeChange", "Command", "CommandError", "ComplexClient", "ConfirmedCommand", "Device", "Event", "FailSafe",
+    "Flow", "FlowState", "FlowStatus", "GatewayStatus", "IncompleteHistory", "NotSent", "Outcome", "Output", "Plant",
+    "PlantChange", "Quality", "Reading", "Role", "StoredCommand", "StoredStatus", "StoredValue", "Unconfirmed", "Valve",
+    "Variable", "connect", "connect_complex",
 ]

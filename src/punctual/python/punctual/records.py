@@ -103,6 +103,15 @@ class FailSafe:
 
 
 @dataclass(frozen=True, slots=True)
+class Output:
+    """What a `Device`'s valve has last taken. `value` is None before its first command or fail-safe value."""
+    value: float | None
+    values: dict[str, float] = field(hash=False)
+    failed_safe: bool
+    """Its watchdog has fired since its last command. Without a `fail_safe_value`, it stays where it was."""
+
+
+@dataclass(frozen=True, slots=True)
 class PlantChange:
     """The plant's lists of devices and flows have changed, or those of a complex's area have come."""
     version: int
