@@ -22,6 +22,11 @@ The waits hide each other, so they were not timed apart.
 
 Only clients with `sends_openings` skip it. A restarted primary could gain as much, but that was not tried.
 
+## A wrong guess
+
+"Telling the ways sooner only gains." As a split healed, a primary then heard of a way from the far gateway a moment before that gateway had named the valve's holder, and took the valve from a working standby.
+`Splits.AValveThatKeepsItsControllerLosesNoCommandsAsOneHeals` failed on 8 of 16 seeds, against none before. The race had been there, but needed the way's repeat to fall into that moment. A way now counts only from a gateway that has named the owners.
+
 ## Result
 
 Two plants of `punctual init` ran side by side, one of each build, and each got 20 sends in turn, at random times, on a busy machine. All were confirmed.

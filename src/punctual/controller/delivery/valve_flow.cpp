@@ -442,7 +442,9 @@ bool ValveFlow::may_be_fenced() const {
 bool ValveFlow::has_way() const {
     const Instant now = around().now;
     const auto is_usable = [&](const GatewayLink& link) {
-        return link.working(now) && link.lag.least(Direction::down) <= spec().deadline;
+        // As a split heals, the holder may be behind the very gateway that brings the way.
+        return link.working(now) && around().owners.has_named_owners(link) &&
+               link.lag.least(Direction::down) <= spec().deadline;
     };
     return routes_.any_from(now, around().gateways.with_link(is_usable));
 }

@@ -19,6 +19,8 @@ public:
     void on_link_up(GatewayLinks& gateways, LinkId link);
     void on_owners(LinkId link, const wire::Owners& news);
 
+    /// A gateway names the owners soon after a link comes up, but may send other news first.
+    [[nodiscard]] bool has_named_owners(const GatewayLink& gateway) const { return views_.contains(gateway.link); }
     [[nodiscard]] bool votes(const GatewayLink& gateway) const;
     [[nodiscard]] const wire::Owner& owner(const GatewayLink& gateway, FlowId valve) const;
 

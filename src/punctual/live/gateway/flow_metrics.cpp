@@ -18,7 +18,8 @@ FlowMetricsServer::FlowMetricsServer(net::Loop& loop, ControlPort& port, Choice 
 
 void FlowMetricsServer::on_status(const FlowStatus& status) {
     Counts& counts = counts_[status.flow];
-    if (std::exchange(counts.state, status.state) != status.state && status.state == FlowState::degraded) ++counts.marks;
+    if (std::exchange(counts.state, status.state) != status.state && status.state == FlowState::degraded)
+        ++counts.marks;
 }
 
 void FlowMetricsServer::take_figures() {
