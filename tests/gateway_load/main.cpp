@@ -104,6 +104,10 @@ int run(const Settings& settings) {
 
     fmt::print("{} gateways, {} flows; the busiest gateway took {:.2f} cores and the controller {:.2f}\n",
                settings.gateways, settings.flows, most_cores, controller_cores);
+    ::getrusage(RUSAGE_CHILDREN, &usage);
+    const double readings = settings.readings_per_s * to_seconds(settings.end());
+    fmt::print("a reading cost all gateways {:.0f} us and {:.0f} bytes written\n",
+               1e6 * processor_seconds(usage) / readings, 512 * static_cast<double>(usage.ru_oublock) / readings);
     fmt::print("the controller's {}\n", stalls.summary());
     tally.print_seconds();
     const Duration turn = settings.kill_at() - 200ms;
