@@ -27,6 +27,8 @@ constexpr std::uint64_t most_reserve = std::uint64_t{1} << 30;
 
 constexpr std::string_view segment_prefix = "segment/";
 constexpr const char* damage_note = "damaged";
+// Batches that were sealed at one instant reach a disk within this of each other, on a switched network.
+constexpr Duration longest_gathering = 400us;
 constexpr const char* note_syncs_note = "note-syncs";
 constexpr const char* uncertainty_note = "uncertainty";
 
@@ -215,8 +217,9 @@ bool BatchLog::has_saved(const std::string& name) const {
     return !closed_ && !next_notes_.contains(name) && !(writing_since_ && writing_notes_.contains(name));
 }
 
-void BatchLog::flush(Instant now) {
-    if (writing_since_) return;
+void BatchLog::flush(Instant now, std::size_t expected) {
+    if (!next_.waiters.empty()) gather_until_ = std::min(gather_until_, now + longest_gathering);
+    if (writing_since_ || (next_.waiters.size() < expected && !next_.waiters.empty() && now < gather_until_)) return;
     const bool trims = trim_.trim_to > trim_.trim_from;
     if (std::exchange(trim_alone_, false) && trims) return start_write(now, {});
     const bool chores = !next_notes_.empty() || !trim_.notes.empty();
@@ -229,6 +232,7 @@ void BatchLog::flush(Instant now) {
     StoreWrite write{std::exchange(entry.bytes, {}), std::exchange(next_notes_, {})};
     writing_waiters_.swap(entry.waiters);
     if (writing_old_page_) old_pages_.pop_front();
+    if (next_.waiters.empty()) gather_until_ = never;
     start_write(now, std::move(write));
 }
 

@@ -62,7 +62,9 @@ public:
     /// Whether the last `set_note` of this name is known to be synced.
     [[nodiscard]] bool has_saved(const std::string& name) const;
     /// Starts a write if one is needed and none is under way. Call it at the end of each event.
-    void flush(Instant now);
+    /// With fewer batches than `expected`, it waits a little for the others, until `next_wakeup`.
+    void flush(Instant now, std::size_t expected = 1);
+    [[nodiscard]] Instant next_wakeup() const { return writing_since_ ? never : gather_until_; }
     /// Trims what is past retention at the time of day `utc`, and tries a failed disk again. The `error` of that time
     /// is unknown until another clock has been heard.
     void tick(Instant now, UtcTime utc, std::optional<Duration> error = Duration{});
@@ -191,6 +193,7 @@ private:
 
     bool closed_ = false;
     Entry next_;
+    Instant gather_until_ = never;  ///< Set while `next_` has batches.
     Notes next_notes_;
     Buffer witness_at_start_;
     Buffer next_witness_;

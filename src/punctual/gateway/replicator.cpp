@@ -10,6 +10,9 @@ namespace {
 
 // Past this, a larger batch saves little work for each reading.
 constexpr std::size_t full_batch = 16;
+// A gateway is busy while it seals a batch this often. The mean gap counts a lull as no more than `longest_gap`.
+constexpr Duration busy_gap = 5ms;
+constexpr Duration longest_gap = 4 * busy_gap;
 // With less time left than this, a reading does not wait for others.
 constexpr Duration hurry = 15ms;
 // Two of three disks are slow at once about once in 2,000 batches; a fourth copy then saves the rest of the wait.
@@ -32,15 +35,36 @@ Replicator::Replicator(const GatewayConfig& config, BatchLog& log, Ring& ring, O
       clock_(clock),
       drops_(drops),
       counters_(counters),
-      on_safe_(std::move(on_safe)) {}
+      on_safe_(std::move(on_safe)),
+      usual_gap_(longest_gap) {}
 
 void Replicator::add(Instant now, const Arrival& arrival, Instant expires, std::uint8_t code) {
     ++counters_.arrivals;
     gathered_.push_back(arrival);
     heard_.emplace_back(now, code);
+    const bool may_wait = expires - now > hurry && gathered_.size() < full_batch;
+    seal_at_ = std::min(seal_at_, may_wait ? next_seal(now) : now);
+}
+
+bool Replicator::is_busy(Instant now) const {
+    return last_sealed_ && usual_gap_ < busy_gap && now < *last_sealed_ + longest_gap;
+}
+
+// When the disks or the processor fall behind, half as many batches are through sooner.
+Duration Replicator::period() const {
+    return mean_wait_ > 2 * config_.linger ? 2 * config_.linger : config_.linger;
+}
+
+Instant Replicator::next_seal(Instant now) const {
+    if (is_busy(now)) return now + period() - clock_.utc(now).time_since_epoch() % period();
     // Batches are spaced, not delayed: after a lull the first goes at once.
-    const bool may_wait = last_sealed_ && expires - now > hurry && gathered_.size() < full_batch;
-    seal_at_ = std::min(seal_at_, may_wait ? std::max(now, *last_sealed_ + config_.linger) : now);
+    return last_sealed_ ? std::max(now, *last_sealed_ + config_.linger) : now;
+}
+
+std::size_t Replicator::batches_at_once(Instant now) const {
+    if (!is_busy(now)) return 1;
+    const auto has_link = [](const Ring::Member& member) { return member.link.has_value(); };
+    return std::min<std::size_t>(home_disks, 1 + std::ranges::count_if(ring_.others(), has_link));
 }
 
 void Replicator::seal(Instant now) {
@@ -63,6 +87,7 @@ void Replicator::seal(Instant now) {
     launch(now, times).arrivals.swap(gathered_);
     heard_.clear();
     seal_at_ = never;
+    if (last_sealed_) usual_gap_ += (std::min(now - *last_sealed_, longest_gap) - usual_gap_) / 32;
     last_sealed_ = now;
 }
 
@@ -190,7 +215,7 @@ void Replicator::retire_ended() {
 
 std::optional<WiredTime> Replicator::wired_time(Instant now) const {
     if (now > measured_until_) return std::nullopt;
-    return WiredTime{mean_wait_ + config_.linger / 2, from_ms(std::sqrt(wait_variance_ms2_))};
+    return WiredTime{mean_wait_ + (is_busy(now) ? period() : config_.linger) / 2, from_ms(std::sqrt(wait_variance_ms2_))};
 }
 
 Duration Replicator::patience() const { return std::clamp(4 * usual_wait_, least_patience, most_patience); }

@@ -14,6 +14,8 @@ namespace punctual {
 
 /// Gets what this gateway hears onto two disks. Each batch goes to its own disk and to two peers at once, and the first
 /// two to sync acknowledge it, so one slow or dead disk costs nothing.
+///
+/// Busy gateways all seal their batches at the same instants of the plant's clock, so that one sync serves three.
 class Replicator {
 public:
     using OnSafe = std::function<void(Instant now, const std::vector<Arrival>& arrivals)>;
@@ -38,6 +40,8 @@ public:
     [[nodiscard]] Duration mean_wait() const { return mean_wait_; }
     /// The same with the wait for a batch. Nothing after a lull, so that devices that have left come back to try.
     [[nodiscard]] std::optional<WiredTime> wired_time(Instant now) const;
+    /// How many batches this gateway's disk can expect to come together.
+    [[nodiscard]] std::size_t batches_at_once(Instant now) const;
     [[nodiscard]] bool idle() const { return gathered_.empty() && flights_.empty(); }
 
 private:
@@ -53,6 +57,10 @@ private:
         bool ended = false;
     };
 
+    [[nodiscard]] bool is_busy(Instant now) const;
+    /// Between the batches of a busy gateway.
+    [[nodiscard]] Duration period() const;
+    [[nodiscard]] Instant next_seal(Instant now) const;
     void seal(Instant now);
     /// Sends the batch whose rows are in `rows_`.
     Flight& launch(Instant now, const wire::TimeSpan& times);
@@ -76,6 +84,7 @@ private:
     std::vector<std::pair<Instant, std::uint8_t>> heard_;  ///< When, and its code, for each of `gathered_`.
     Instant seal_at_ = never;
     std::optional<Instant> last_sealed_;
+    Duration usual_gap_;  ///< Between its last few batches of readings.
     Buffer rows_;
 
     std::deque<Flight> flights_;

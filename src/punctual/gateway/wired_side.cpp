@@ -86,7 +86,7 @@ void WiredSide::Parts::advance(Instant now) {
     if (now >= repair.next_wakeup()) repair.on_wakeup(now);
     if (now >= clients.next_wakeup()) clients.deliver(now, {});
     checkpoints.advance(now);
-    log.flush(now);
+    log.flush(now, replicator.batches_at_once(now));
     administrators.report(now);
 }
 
@@ -435,7 +435,8 @@ void WiredSide::on_wakeup(Instant now) {
 Instant WiredSide::next_wakeup() const {
     const Parts& parts = *parts_;
     return std::min({parts.tick_at, parts.replicator.next_wakeup(), parts.repair.next_wakeup(),
-                     parts.clients.next_wakeup(), parts.owners.next_wakeup(), parts.scanner.next_wakeup()});
+                     parts.clients.next_wakeup(), parts.owners.next_wakeup(), parts.scanner.next_wakeup(),
+                     parts.log.next_wakeup()});
 }
 
 const GatewayCounters& WiredSide::counters() const { return parts_->counters; }
