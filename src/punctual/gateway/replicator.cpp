@@ -50,13 +50,8 @@ bool Replicator::is_busy(Instant now) const {
     return last_sealed_ && usual_gap_ < busy_gap && now < *last_sealed_ + longest_gap;
 }
 
-// When the disks or the processor fall behind, half as many batches are through sooner.
-Duration Replicator::period() const {
-    return mean_wait_ > 2 * config_.linger ? 2 * config_.linger : config_.linger;
-}
-
 Instant Replicator::next_seal(Instant now) const {
-    if (is_busy(now)) return now + period() - clock_.utc(now).time_since_epoch() % period();
+    if (is_busy(now)) return now + config_.linger - clock_.utc(now).time_since_epoch() % config_.linger;
     // Batches are spaced, not delayed: after a lull the first goes at once.
     return last_sealed_ ? std::max(now, *last_sealed_ + config_.linger) : now;
 }
@@ -215,7 +210,7 @@ void Replicator::retire_ended() {
 
 std::optional<WiredTime> Replicator::wired_time(Instant now) const {
     if (now > measured_until_) return std::nullopt;
-    return WiredTime{mean_wait_ + (is_busy(now) ? period() : config_.linger) / 2, from_ms(std::sqrt(wait_variance_ms2_))};
+    return WiredTime{mean_wait_ + config_.linger / 2, from_ms(std::sqrt(wait_variance_ms2_))};
 }
 
 Duration Replicator::patience() const { return std::clamp(4 * usual_wait_, least_patience, most_patience); }

@@ -58,8 +58,6 @@ private:
     };
 
     [[nodiscard]] bool is_busy(Instant now) const;
-    /// Between the batches of a busy gateway.
-    [[nodiscard]] Duration period() const;
     [[nodiscard]] Instant next_seal(Instant now) const;
     void seal(Instant now);
     /// Sends the batch whose rows are in `rows_`.
