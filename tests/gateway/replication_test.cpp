@@ -223,6 +223,25 @@ TEST(Replication, ReadingsShareBatchesUnderLoad) {
     EXPECT_LT(cluster.longest_delay(), 5ms);
 }
 
+TEST(Replication, OneSyncServesTheBatchesOfThreeBusyGateways) {
+    Cluster cluster(3);
+    for (const std::size_t gateway : {0, 1, 2}) cluster[gateway].sync_time = 100us;
+    const auto hear_in_turn = [&](std::size_t readings) {
+        for (std::size_t count = 0; count < readings; ++count) {
+            cluster.hear(count % 3);
+            cluster.run_for(500us);
+        }
+    };
+    hear_in_turn(2000);
+    const std::uint64_t syncs = cluster[0].counters().syncs;
+    hear_in_turn(2000);
+    EXPECT_LT(cluster[0].counters().syncs - syncs, 550);
+    cluster.run_for(1s);
+    EXPECT_EQ(cluster[0].counters().acknowledged, cluster[0].counters().arrivals);
+    EXPECT_EQ(cluster.under_replicated(), 0);
+    EXPECT_LT(cluster.longest_delay(), 4ms);
+}
+
 TEST(Replication, TheMeshIsToldWhatTheDisksTake) {
     Cluster cluster(3);
     cluster[0].sync_time = 25ms;
