@@ -62,7 +62,7 @@ In its profile, half is the kernel, led by switching and waking, and no function
 - The earlier estimate was seven cores for all. It came from gateways that were fed every 40 ms and had no disk. It takes three times that.
 - The model alone seemed to cause 35 marks an area for no reason. One lost reading marks a flow whose record is still short. Such marks are now counted apart: 1,266 in the long run.
 - Four clients died without a word in the first run of 20 areas in memory. Each store had reserved 1 GB, which is about all that the machine has. With smaller reserves it did not recur.
-- **Batches every 4 ms instead of 2 lowered the median too** when cores were short: from 5.5 to 4.4 ms, and the p99 from 37 to 17, in one run each with as much stolen. On an idle machine they add 1 ms. So the gap should probably follow the wait for the disks. That was not built.
+- **Batches every 4 ms instead of 2 lowered the median too** when cores were short: from 5.5 to 4.4 ms, and the p99 from 37 to 17, in one run each with as much stolen. On an idle machine they add 1 ms. A gap that follows the wait for the disks was [built later, and gained nothing](shared-syncs.md).
 - Sealing at common instants, so that one sync serves three batches, saved 15% of the processor in an earlier trial, and pages of 1 KiB 40% of the bytes. Neither was tried here. Thirty thousand syncs a second would still fill this disk.
 
 What is left for machines with disks and cores of their own: does the p99 hold there, do the areas then leave each other alone, and does a power cut lose an acknowledged reading? `setup`, `host` and `judge` run the same benchmark on several.

@@ -52,6 +52,11 @@ A device now reports a step in its parent's signal: four beacons in a row that a
 Just before, 1 of the 20 runs still had a good link, at -78 dBm. It now reads -92 dBm and `weak`, and none is good. It takes four beacons, or about 16 s. A step of under 8 dB, or on another link, is not reported.
 Acknowledgements would give more samples, but their power changes with the plan.
 
+## How long it takes
+
+On the live pilot with no controller, `links` takes 5.3 s, of which 0.15 s is work. It listens for 3 s for a controller's marks, and then waits for each sensor's report, since only that shows which links are seen to work.
+An answer in 2 s would have to leave out the marks, or call every old link stale. Gateways could instead keep each sensor's last report for a new client, which was not built. The command now says what it waits for.
+
 ## Details that the manual leaves out
 
 With no controller running, `links` takes 10 s if a sensor is silent. `joins` is how often a device has started or found a new network. For `stale`, only a flow's way up counts as a use of a link.

@@ -32,6 +32,9 @@ SurveyedPlant live_survey(const client::Access& access) {
         const FlowStatus status = plant.status(flow.spec.id);
         return flow.spec.direction == Direction::up && status.state == FlowState::pending && status.hops == 0;
     };
+    if (const auto unheard = std::ranges::count_if(plant.directory().flows, is_unheard); unheard > 0)
+        fmt::print(stderr, "Waiting up to {:.0f} s for the sensors' reports: {} to come.\n",
+                   to_seconds(judging_patience), unheard);
     for (Duration waited{}; waited < judging_patience && std::ranges::any_of(plant.directory().flows, is_unheard);
          waited += 250ms)
         loop.run_until([] { return false; }, 250ms);
