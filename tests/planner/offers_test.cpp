@@ -29,8 +29,8 @@ protected:
     static Trial trial(std::vector<bool> admitted, std::uint64_t kept = 100) {
         Trial made{.name = "quiet", .admitted = std::move(admitted)};
         made.findings.flows.resize(made.admitted.size());
-        made.findings.all.counts.sent = 100;
-        made.findings.all.counts.kept = kept;
+        made.findings.counts.sent = 100;
+        made.findings.counts.kept = kept;
         return made;
     }
     /// Each run gives the next of `outcomes`.
@@ -56,7 +56,7 @@ TEST_F(Confirming, TheTermsThatAreOfferedAreTheOnesThatWereLastRun) {
 TEST_F(Confirming, NothingIsOfferedAtTheCostOfAHigherPriority) {
     confirm({trial({false, true, true, true})});
     EXPECT_THAT(plan.offers.terms, Each(std::nullopt));
-    EXPECT_THAT(plan_text(plant, plan, {}), HasSubstr("left the plant worse off"));
+    EXPECT_THAT(details_text(plant, plan), HasSubstr("left the plant worse off"));
 }
 
 TEST_F(Confirming, NothingIsOfferedAtTheCostOfTheShare) {
@@ -73,7 +73,7 @@ TEST_F(Confirming, NothingIsOfferedAtTheCostOfALoop) {
 TEST_F(Confirming, AFlowThatMakesWayForMoreOfItsPriorityIsNamed) {
     confirm({trial({true, false, true, true})});
     EXPECT_THAT(plan.offers.terms, ElementsAre(std::nullopt, std::nullopt, weaker, weaker));
-    EXPECT_THAT(plan_text(plant, plan, {}), HasSubstr("no longer admitted: " + plant.directory.flows[1].name));
+    EXPECT_THAT(details_text(plant, plan), HasSubstr("no longer admitted: " + plant.directory.flows[1].name));
 }
 
 TEST(Offers, TheTermsSuitTheCause) {
@@ -90,7 +90,7 @@ TEST_F(Confirming, AnOfferThatPassesTheRowsWatchdogNamesTheOneThatItNeeds) {
     confirm({trial({true, true, true, true})});
     const Directory offered = with_terms(plant, plan.offers.terms).directory;
     EXPECT_EQ(offered.instruments.of(valve.id).watchdog, valve.period + weaker.deadline);
-    EXPECT_THAT(plan_text(plant, plan, {}), HasSubstr("with watchdog_ms raised to 3000"));
+    EXPECT_THAT(details_text(plant, plan), HasSubstr("with watchdog_ms raised to 3000"));
     EXPECT_THAT(plan_json(plant, plan, {}), HasSubstr("\"watchdog_ms\": 3000"));
 }
 

@@ -34,7 +34,7 @@ TEST(Planner, GivesEachOtherFlowACauseAndTermsThatReallyHold) {
     ASSERT_THAT(plan.trials.at(0).admitted, testing::ElementsAre(true, false, false));
     EXPECT_EQ(flows[2]["quiet"]["cause"], "never_heard");
     EXPECT_EQ(flows[2]["offer"], nullptr);
-    EXPECT_THAT(plan_text(plant, plan, {}), testing::HasSubstr("<3 ms, 0.9> could have <"));
+    EXPECT_THAT(details_text(plant, plan), testing::HasSubstr("<3 ms, 0.9> could have <"));
     ASSERT_TRUE(plan.offers.terms[1]);
     plant.directory.flows[1].spec.deadline = plan.offers.terms[1]->deadline;
     plant.directory.flows[1].spec.q = plan.offers.terms[1]->q;
@@ -69,11 +69,58 @@ TEST(Planner, AgreesWithSimOnAFaultLateInTheAlarmAndDoesNotSendAnyoneToCheckAnIn
         EXPECT_EQ(plan.trials[1].admitted[i], simulated.flows[i].held);
         EXPECT_EQ(plan.trials[1].findings.flows[i].counts.sent, simulated.flows[i].counts.sent);
     }
-    const std::string text = plan_text(plant, plan, {});
+    const std::string text = admissions_text(plant, plan, {}) + details_text(plant, plan);
     EXPECT_THAT(text, testing::HasSubstr("the scenario stops " + plant.directory.devices[2].name));
     EXPECT_THAT(text, testing::HasSubstr("out of the mesh's reach"));
     EXPECT_THAT(text, testing::HasSubstr("played no part: 1"));
     EXPECT_THAT(text + plan_json(plant, plan, {}), testing::Not(testing::ContainsRegex("check|power")));
+}
+
+TEST(Planner, AMeshThatIsSlowToFormGetsOffersToo) {
+    Plant plant = small_plant();
+    plant.radio.hardware.bitrate_kbps = 25;
+    plant.directory.flows[0].spec.deadline = 2s;
+    plant.directory.flows[1].spec.deadline = 20ms;
+    const Plan plan = make_plan(plant, std::nullopt, {.headroom = false});
+
+    ASSERT_GT(plan.trials.at(0).findings.formed_at, 25s);
+    ASSERT_THAT(plan.trials[0].admitted, testing::ElementsAre(true, false, false));
+    ASSERT_TRUE(plan.offers.terms[1]);
+    EXPECT_TRUE(
+        make_plan(with_terms(plant, plan.offers.terms), std::nullopt, {.headroom = false}).trials[0].admitted[1]);
+}
+
+TEST(Planner, GivesTheAdmissionsBeforeItSearchesFurther) {
+    std::vector<std::string> steps;
+    const auto note = [&](std::string_view step, double /*done*/) {
+        if (steps.empty() || steps.back() != step) steps.emplace_back(step);
+    };
+    make_plan(small_plant(), Scenario{}, {.watch = 5s, .jobs = 1, .progress = note},
+              [&](const Plan& so_far) { note(so_far.trials.back().name, 1); });
+    ASSERT_GT(steps.size(), 5);
+    steps.resize(5);
+    EXPECT_THAT(steps, testing::ElementsAre("Cold start", "The quiet plant", "quiet", "The scenario", "scenario"));
+}
+
+TEST(Batch, AnAlarmThatBranchesOffACalmPlantIsAsFromAColdStart) {
+    const Plant plant = small_plant();
+    const Scenario calm{.duration = 38s, .score_from = 30s, .score_until = 35s, .events = {{33s, 1s, event::PowerOff{{3}}}}};
+    Scenario alarm{.duration = 53s, .score_from = 30s, .score_until = 50s, .events = calm.events};
+    alarm.events.push_back({30s, {}, event::Alarm{{0}, 50ms}});
+    const PlanOptions options;
+    Trunk trunk({"calm", plant, calm}, options);
+    trunk.grow(30s);
+    Batch batch("", options);
+    batch.start(trunk, "branched", alarm);
+    batch.start({"cold", plant, alarm});
+    const std::vector<Trial> trials = batch.trials();
+
+    EXPECT_EQ(trials[0].findings.flows[0].counts.sent, 400);
+    EXPECT_EQ(trials[0].findings.counts.sent, trials[1].findings.counts.sent);
+    EXPECT_EQ(trials[0].findings.counts.kept, trials[1].findings.counts.kept);
+    EXPECT_EQ(trials[0].admitted, trials[1].admitted);
+    EXPECT_NEAR(trials[0].traffic.on_air[2], trials[1].traffic.on_air[2], 1e-3);
+    EXPECT_TRUE(trials[0].findings.promises_kept);
 }
 
 TEST(Offers, NoDeadlineIsRaisedBeyondTheLifeOfAMessage) {

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "punctual/plant/plant.hpp"
 #include "punctual/record/scratch_file.hpp"
 
 namespace punctual::sim {
@@ -41,6 +42,21 @@ TEST(Branches, OneThatThrowsOrDiesEndsThemAll) {
     EXPECT_THAT([&] { run_branches(2, 2, throws, ignore); }, ThrowsMessage<std::runtime_error>(HasSubstr("no luck")));
     const auto dies = [](std::size_t /*number*/) { return std::to_string(raise(SIGKILL)); };
     EXPECT_THAT([&] { run_branches(1, 1, dies, ignore); }, ThrowsMessage<std::runtime_error>(HasSubstr("signal 9")));
+}
+
+TEST(Branches, NewsComesInWholeLinesAndBadInputStaysSo) {
+    Branches branches;
+    std::vector<std::string> news;
+    const auto work = [](const Branches::Tell& tell) {
+        tell("one");
+        tell("two words");
+        return "done";
+    };
+    EXPECT_EQ(branches.result(branches.start(work, [&](const std::string& line) { news.push_back(line); })), "done");
+    EXPECT_THAT(news, ElementsAre("one", "two words"));
+    const std::size_t bad =
+        branches.start([](const Branches::Tell&) -> std::string { throw BadInput("no such trace"); });
+    EXPECT_THAT([&] { branches.result(bad); }, ThrowsMessage<BadInput>(HasSubstr("no such trace")));
 }
 
 }  // namespace

@@ -63,9 +63,10 @@ class SimCommand(unittest.TestCase):
         self.assertTrue(first == record("again", "7"))
         self.assertTrue(first[Path("delivered.csv")] != record("other", "8")[Path("delivered.csv")])
 
-    def test_it_leaves_no_file_behind_and_is_silent_on_a_pipe(self) -> None:
+    def test_it_leaves_no_file_behind_and_a_log_gets_only_whole_lines_of_progress(self) -> None:
         done = self.sim()
-        self.assertEqual((done.returncode, done.stderr), (0, ""))
+        self.assertEqual(done.returncode, 0)
+        self.assertRegex(done.stderr, r"\A(\d+ of 120 s, \d+ of 69 flows admitted, [\d.]+ times real time\n)*\Z")
         self.assertIn("120 s", done.stdout)
         self.assertEqual(list(self.scratch.iterdir()), [])
 

@@ -1,17 +1,16 @@
 #include <fmt/core.h>
 
-#include <atomic>
-#include <future>
 #include <nlohmann/json.hpp>
-#include <thread>
 
 #include "punctual/cli/area_runs.hpp"
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/progress_bar.hpp"
+#include "punctual/planner/packing.hpp"
 #include "punctual/planner/plan_text.hpp"
 #include "punctual/planner/sizing_text.hpp"
 #include "punctual/plant/plant_copy.hpp"
-#include "punctual/sim/cores.hpp"
+#include "punctual/sim/branches.hpp"
+#include "punctual/sim/progress.hpp"
 
 namespace punctual::cli {
 namespace {
@@ -34,7 +33,7 @@ public:
         arguments.flag("--any-one-loss", any_one_loss_,
                        "List the loops that the loss of each gateway, and of each relay of a loop, would cost");
         arguments.add("--fix", fixed_, "Write a copy of the plant here, with what it needs added").called("OUT");
-        arguments.add("--jobs", jobs_, "How many runs to make at once").between(1, 1024).called("N");
+        arguments.add("--jobs", jobs_, "How many cores to use").between(1, 1024).called("N");
         arguments.footer(
             "Runs the real protocol in the simulator: quiet, and through the scenario.\n"
             "Flows that are not admitted are then tried on weaker terms, and alarms of several sizes show the "
@@ -52,72 +51,95 @@ public:
         } else {
             AreaRun whole{.options = options_, .plant = options_.plant.load()};
             whole.scenario = options_.load_scenario(whole.plant);
-            const Answer answer = answer_for(whole, jobs_, show_progress);
-            // First, so that the search is not lost if a file can't be written.
-            fmt::print("{}", answer.text);
-            write_files(whole, answer, fixed_);
+            answer(whole, {.jobs = jobs_, .progress = show_progress}, fixed_, print_now)();
         }
         return ExitStatus::ok;
     }
 
 private:
-    struct Answer {
-        std::string text;  ///< Or JSON.
-        std::optional<Plant> fixed;
-        std::optional<LoadLimits> limits;
+    using Print = std::function<void(const std::string&)>;
+
+    static void print_now(const std::string& text) {
+        sim::wipe_progress_line();
+        fmt::print("{}", text);
+        std::fflush(stdout);
+    }
+
+    /// Prints the answer, and gives what writes its files. So the search is not lost if they can't be written.
+    [[nodiscard]] std::function<void()> answer(const AreaRun& run, planner::PlanOptions options,
+                                               const std::optional<std::filesystem::path>& copy,
+                                               const Print& print) const {
+        const auto scenario = options_.scenario_file ? std::optional{run.scenario} : std::nullopt;
+        options.seed = run.scenario.seed;
+        options.headroom = !no_headroom_;
+        if (watch_s_) options.watch = from_seconds(*watch_s_);
+        const bool json = options_.json;
+        if (copy) {
+            const planner::Fix fix = planner::find_fix(run.plant, scenario, options);
+            print((json ? planner::fix_json : planner::fix_text)(run.plant, fix, options));
+            return [=, this, &run] {
+                copy_plant(run.options.plant.folder, options_.plant.overrides, fix.plant, *copy);
+                if (!json) print(fmt::format("The copy is in {}\n", copy->string()));
+            };
+        }
+        if (any_one_loss_) {
+            const planner::Losses losses = planner::find_losses(run.plant, scenario, options);
+            print((json ? planner::losses_json : planner::losses_text)(run.plant, losses, options));
+            return [] {};
+        }
+        const planner::Plan plan = planner::make_plan(run.plant, scenario, options, [&](const planner::Plan& so_far) {
+            if (!json) print(planner::admissions_text(run.plant, so_far, options));
+        });
+        print(json ? planner::plan_json(run.plant, plan, options) : planner::details_text(run.plant, plan));
+        if (!save_) return [] {};
+        return [=, &run, limits = planner::load_limits(run.plant, plan.headroom.value())] {
+            const std::filesystem::path file = run.options.plant.folder / load_limits_file;
+            replace_text(file, to_toml(limits));
+            if (!json) print(fmt::format("The limits are in {}\n", file.string()));
+        };
+    }
+
+    /// What one area's branch gives back.
+    struct AreaAnswer {
+        std::string text;
+        std::optional<std::string> error;  ///< In writing its files.
+        bool is_bad_input = false;
+
+        static auto fields(auto& self) { return std::tie(self.text, self.error, self.is_bad_input); }
     };
 
-    [[nodiscard]] Answer answer_for(const AreaRun& run, std::size_t jobs,
-                                    const decltype(planner::PlanOptions::progress)& progress) const {
-        const auto scenario = options_.scenario_file ? std::optional{run.scenario} : std::nullopt;
-        planner::PlanOptions options{
-            .seed = run.scenario.seed, .headroom = !no_headroom_, .jobs = jobs, .progress = progress};
-        if (watch_s_) options.watch = from_seconds(*watch_s_);
-        const auto text = [&](const auto& found, auto as_json, auto as_text) {
-            return (options_.json ? as_json : as_text)(run.plant, found, options);
+    /// The areas share the cores.
+    [[nodiscard]] std::vector<AreaAnswer> answer_areas(const std::vector<AreaRun>& runs) const {
+        planner::PlanOptions options{.jobs = jobs_};
+        const auto plan_area = [&](std::size_t i, const sim::Branches::Tell& tell) {
+            options.progress = [&](std::string_view /*batch*/, double /*done*/) { tell(""); };
+            AreaAnswer found;
+            const auto write_files =
+                answer(runs[i], options, fixed_ ? std::optional(*fixed_ / runs[i].name) : std::nullopt,
+                       [&](const std::string& text) { found.text += text; });
+            try {
+                write_files();
+            } catch (const std::exception& error) {
+                found.error = error.what();
+                found.is_bad_input = dynamic_cast<const BadInput*>(&error) != nullptr;
+            }
+            return planner::pack(found);
         };
-        if (fixed_) {
-            const planner::Fix fix = planner::find_fix(run.plant, scenario, options);
-            return {.text = text(fix, planner::fix_json, planner::fix_text), .fixed = fix.plant};
-        }
-        if (any_one_loss_)
-            return {
-                text(planner::find_losses(run.plant, scenario, options), planner::losses_json, planner::losses_text)};
-        const planner::Plan plan = planner::make_plan(run.plant, scenario, options);
-        Answer answer{text(plan, planner::plan_json, planner::plan_text)};
-        if (save_) answer.limits = planner::load_limits(run.plant, plan.headroom.value());
-        return answer;
-    }
-
-    void write_files(const AreaRun& run, const Answer& answer, const std::optional<std::filesystem::path>& copy) const {
-        if (answer.fixed && copy) {
-            copy_plant(run.options.plant.folder, options_.plant.overrides, *answer.fixed, *copy);
-            if (!options_.json) fmt::print("The copy is in {}\n", copy->string());
-        }
-        if (answer.limits) {
-            const std::filesystem::path file = run.options.plant.folder / load_limits_file;
-            replace_text(file, to_toml(*answer.limits));
-            if (!options_.json) fmt::print("The limits are in {}\n", file.string());
-        }
-    }
-
-    /// The areas share the jobs, so that no more runs are in memory at once than for one plant.
-    [[nodiscard]] std::vector<Answer> answers_for(const std::vector<AreaRun>& runs) const {
-        std::vector<Answer> answers(runs.size());
-        std::atomic<std::size_t> next = 0;
-        std::atomic<std::size_t> done = 0;
-        std::vector<std::future<void>> workers(std::min<std::size_t>(jobs_, runs.size()));
-        const auto work = [&, jobs = jobs_ / workers.size()] {
-            for (std::size_t i = next++; i < runs.size(); i = next++, ++done)
-                answers[i] = answer_for(runs[i], jobs, planner::PlanOptions{}.progress);
+        sim::Branches branches;
+        std::size_t started = 0;
+        const auto show = [&](const std::string& /*news*/) {
+            show_progress("Areas",
+                          static_cast<double>(started - branches.running()) / static_cast<double>(runs.size()));
         };
-        const auto tell = [&] { show_progress("Areas", static_cast<double>(done) / static_cast<double>(runs.size())); };
-        for (auto& worker : workers) worker = std::async(std::launch::async, work);
-        for (auto& worker : workers) {
-            while (worker.wait_for(200ms) != std::future_status::ready) tell();
-            worker.get();
+        for (; started < runs.size(); ++started) {
+            while (branches.running() >= jobs_) branches.listen(true);
+            branches.start(std::bind_front(plan_area, started), show);
         }
-        tell();
+        std::vector<AreaAnswer> answers;
+        answers.reserve(runs.size());
+        for (std::size_t i = 0; i < runs.size(); ++i)
+            answers.push_back(planner::unpack<AreaAnswer>(branches.result(i)));
+        sim::wipe_progress_line();
         return answers;
     }
 
@@ -126,7 +148,7 @@ private:
         if (fixed_) {
             for (const Area& area : complex.areas) check_copy_target(area.folder, *fixed_);
         }
-        const std::vector<Answer> answers = answers_for(runs);
+        const std::vector<AreaAnswer> answers = answer_areas(runs);
         nlohmann::ordered_json json{{"complex", complex.name}};
         for (std::size_t i = 0; i < runs.size(); ++i) {
             if (options_.json) {
@@ -136,8 +158,10 @@ private:
             }
         }
         if (options_.json) fmt::print("{}\n", json.dump(2));
-        for (std::size_t i = 0; i < runs.size(); ++i)
-            write_files(runs[i], answers[i], fixed_ ? std::optional(*fixed_ / runs[i].name) : std::nullopt);
+        for (const auto& [text, error, is_bad_input] : answers) {
+            if (error && is_bad_input) throw BadInput(*error);
+            if (error) throw std::runtime_error(*error);
+        }
         if (fixed_) replace_text(*fixed_ / complex_file, complex_text(complex.name, complex.area_names()));
     }
 

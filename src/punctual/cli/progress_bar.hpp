@@ -4,7 +4,7 @@
 
 namespace punctual::cli {
 
-/// Draws one line on standard error if that is a terminal, and wipes it when `done` reaches 1.
+/// Draws a bar by `sim::show_progress_line`, and wipes it when `done` reaches 1.
 void show_progress(std::string_view label, double done);
 
 }  // namespace punctual::cli

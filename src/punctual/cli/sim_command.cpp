@@ -13,9 +13,6 @@
 namespace punctual::cli {
 namespace {
 
-/// About half as much again as a run takes.
-constexpr std::size_t heap_bytes_per_device = 224 << 10;
-
 /// Takes the overrides that begin with "mesh.", which plant.toml does not have.
 mesh::Fitted take_fitted(std::vector<std::string>& overrides) {
     constexpr std::string_view prefix = "mesh.";
@@ -60,7 +57,7 @@ public:
 private:
     [[nodiscard]] Report play_plant(sim::Options options) const {
         const Plant plant = options_.plant.load();
-        sim::prefer_huge_pages(plant.directory.devices.size() * heap_bytes_per_device);
+        sim::prefer_huge_pages(plant.directory.devices.size());
         options.record = options_.record;
         for (const std::string& name : forced_) {
             const std::optional<FlowId> flow = find_flow(plant.directory, name);
@@ -87,7 +84,7 @@ private:
             options.record = run.options.record;
             areas.push_back({run.name, std::move(run.plant), std::move(run.scenario), options});
         }
-        sim::prefer_huge_pages(devices * heap_bytes_per_device);
+        sim::prefer_huge_pages(devices);
         return complex_report(complex.name, complex.area_names(), sim::ComplexSimulation(std::move(areas)).finish());
     }
 

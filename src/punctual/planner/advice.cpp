@@ -13,7 +13,7 @@ std::string_view cause_of(const report::Change& change) {
 }
 
 std::string_view breach_text(const Trial& trial) {
-    return trial.findings.breaches.empty() ? "" : "; a promise was BROKEN, and `punctual sim` tells which";
+    return trial.findings.promises_kept ? "" : "; a promise was BROKEN, and `punctual sim` tells which";
 }
 
 std::string planning_reason(const Plant& plant, const Scenario& scenario, const FlowSpec& flow,

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "punctual/planner/batch.hpp"
 #include "punctual/planner/excerpt.hpp"
 #include "punctual/planner/siting.hpp"
 #include "punctual/plant/limits.hpp"
@@ -251,8 +252,8 @@ private:
     }
 
     [[nodiscard]] std::vector<Need> needs() const {
-        const auto sent = static_cast<double>(std::max<std::uint64_t>(1, trial_.findings.all.counts.sent));
-        const bool short_of_share = promised_share(trial_.findings.all.counts) < enough_share;
+        const auto sent = static_cast<double>(std::max<std::uint64_t>(1, trial_.findings.counts.sent));
+        const bool short_of_share = promised_share(trial_.findings.counts) < enough_share;
         std::vector<Need> needs;
         for (const std::size_t i : counted_) {
             const report::Counts& counts = trial_.findings.flows[i].counts;

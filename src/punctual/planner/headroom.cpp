@@ -64,6 +64,26 @@ Scenario with_alarm(const Plant& plant, Scenario quiet, std::span<const std::siz
     return quiet;
 }
 
+Duration long_alarms_length(double load) {
+    return std::min(long_alarm, from_seconds(std::ceil(long_alarms_messages / std::max(load, 1.0))));
+}
+
+Scenario watched_for(Duration length, Scenario scenario) {
+    scenario.duration += scenario.score_from + length - scenario.score_until;
+    scenario.score_until = scenario.score_from + length;
+    return scenario;
+}
+
+/// Messages a second, of the flows that the quiet plant admits.
+double load_with(const Plant& plant, const Trial& quiet, std::span<const std::size_t> sensors) {
+    const auto& flows = plant.directory.flows;
+    double load = 0;
+    for (std::size_t i = 0; i < flows.size(); ++i) load += quiet.admitted[i] ? 1 / to_seconds(flows[i].spec.period) : 0;
+    for (const std::size_t i : sensors)
+        load += 1 / to_seconds(flows[i].spec.min_period) - 1 / to_seconds(flows[i].spec.period);
+    return load;
+}
+
 class Sizing {
 public:
     Sizing(const Plant& plant, const Trial& quiet, const Trial& given)
@@ -193,21 +213,29 @@ LoadLimits::Limit limit_of(const std::vector<std::vector<RelayLoad>>& runs) {
 
 }  // namespace
 
-Headroom find_headroom(const Plant& plant, const Trial& quiet, const Trial& given, const PlanOptions& options) {
+Headroom find_headroom(const Plant& plant, const Trial& quiet, const Trial& given, Trunk& calm,
+                       const PlanOptions& options) {
     const FlowIndexes order = bursting_order(plant, quiet, given);
     const Sizing sizing(plant, quiet, given);
-    Scenario calm = quiet.scenario;
-    calm.events = lasting_conditions(given.scenario);
+    Scenario lasting = quiet.scenario;
+    lasting.events = lasting_conditions(given.scenario);
+    const Duration watch = lasting.score_until - lasting.score_from;
     std::map<std::size_t, Trial> alarms;
-    if (calm.events.empty()) alarms[0] = quiet;
-    const auto try_sizes = [&](std::string_view batch, std::set<std::size_t> sizes) {
+    if (lasting.events.empty()) alarms[0] = quiet;
+    std::set<std::size_t> played_long;
+    const auto try_sizes = [&](std::string_view name, std::set<std::size_t> sizes) {
         std::erase_if(sizes, [&](std::size_t size) { return alarms.contains(size); });
-        std::vector<Run> runs;
-        runs.reserve(sizes.size());
-        for (const std::size_t size : sizes)
-            runs.push_back({"alarm", plant, with_alarm(plant, calm, std::span(order).first(size))});
+        Batch batch(name, options);
+        for (const std::size_t size : sizes) {
+            const auto sensors = std::span(order).first(size);
+            // A large plant's long alarm is hardly longer, so playing it at once spares a round.
+            const Duration length = std::max(watch, long_alarms_length(load_with(plant, quiet, sensors)));
+            if (size > 0 && length <= 2 * watch) played_long.insert(size);
+            batch.start(calm, "alarm",
+                        watched_for(played_long.contains(size) ? length : watch, with_alarm(plant, lasting, sensors)));
+        }
         auto size = sizes.begin();
-        for (Trial& trial : run_trials(batch, runs, options)) alarms[*size++] = std::move(trial);
+        for (Trial& trial : batch.trials()) alarms[*size++] = std::move(trial);
     };
     const std::size_t all = order.size();
     try_sizes("Alarms of several sizes", {0, all / 8, all / 4, all / 2, all});
@@ -222,14 +250,11 @@ Headroom find_headroom(const Plant& plant, const Trial& quiet, const Trial& give
         Trial& trial = each->second;
         const std::optional<AlarmSize> largest = sizing.limit(alarms).first;
         if (!largest || largest->sensors != sizing.outcome(trial).sensors) continue;
-        Scenario longer = trial.scenario;
-        const Duration length =
-            std::min(long_alarm, from_seconds(std::ceil(long_alarms_messages / std::max(largest->load, 1.0))));
-        const Duration more = length - (longer.score_until - longer.score_from);
-        if (more <= 0s) break;
-        longer.score_until += more;
-        longer.duration += more;
-        trial = std::move(run_trials("The largest alarm, for longer", {{"alarm", plant, longer}}, options).front());
+        const Duration length = long_alarms_length(largest->load);
+        if (played_long.contains(each->first) || length <= watch) break;
+        Batch batch("The largest alarm, for longer", options);
+        batch.start(calm, "alarm", watched_for(length, trial.scenario));
+        trial = batch.trial(0);
     }
 
     Headroom headroom{.relays = relay_loads(plant, sizing, given),

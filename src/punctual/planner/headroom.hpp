@@ -1,6 +1,6 @@
 #pragma once
 
-#include "punctual/planner/trial.hpp"
+#include "punctual/planner/batch.hpp"
 
 namespace punctual::planner {
 
@@ -46,8 +46,10 @@ struct Headroom {
     std::optional<AlarmSize> too_large;  ///< The lowest load that was not carried.
 };
 
-/// Tries alarms of several sizes. `given` is the scenario's trial, or the quiet one again.
-Headroom find_headroom(const Plant& plant, const Trial& quiet, const Trial& given, const PlanOptions& options);
+/// Tries alarms of several sizes. `given` is the scenario's trial, or the quiet one again. `calm` has grown until the
+/// quiet trial's scored seconds, under the scenario's lasting conditions.
+Headroom find_headroom(const Plant& plant, const Trial& quiet, const Trial& given, Trunk& calm,
+                       const PlanOptions& options);
 
 LoadLimits load_limits(const Plant& plant, const Headroom& headroom);
 

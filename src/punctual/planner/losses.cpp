@@ -1,12 +1,10 @@
 #include "punctual/planner/losses.hpp"
 
-#include <future>
 #include <nlohmann/json.hpp>
 
+#include "punctual/planner/batch.hpp"
 #include "punctual/planner/excerpt.hpp"
 #include "punctual/scenario/flow_events.hpp"
-#include "punctual/sim/branches.hpp"
-#include "punctual/sim/simulation.hpp"
 
 namespace punctual::planner {
 
@@ -35,25 +33,25 @@ std::map<std::size_t, std::set<std::string>> loops_by_device(const Plant& plant,
 }
 
 /// A plant that is run up to the moment of the loss, from which each loss branches off.
-class Trunk {
+class LossTrials {
 public:
-    Trunk(const Plant& plant, const Scenario& scenario, const PlanOptions& options)
-        : plant_(plant), options_(options), simulation_(plant, scenario, {}) {}
-
-    /// Gives the run without a loss, which is made meanwhile.
-    Trial grow() {
-        const Scenario& scenario = simulation_.scenario();
-        const std::vector<Run> runs{{"intact", plant_, scenario}};
-        auto grown = std::async(options_.jobs > 1 ? std::launch::async : std::launch::deferred,
-                                [&] { simulation_.run_until(TrueTime{scenario.score_from + loss_delay}); });
-        Trial intact = run_trials("The whole plant", runs, options_).front();
-        grown.get();
-        broken_ = lost_loops(plant_, intact);
-        return intact;
+    LossTrials(const Plant& plant, const Scenario& scenario, const PlanOptions& options)
+        : plant_(plant), options_(options), trunk_({"intact", plant, scenario}, options) {
+        trunk_.grow(scenario.score_from + loss_delay);
+        Batch batch("The whole plant", options);
+        batch.start(trunk_, "intact", scenario);
+        intact_ = batch.trial(0);
     }
 
+    /// The run without a loss.
+    [[nodiscard]] const Trial& intact() const { return intact_; }
+
     std::vector<Loss> lose(std::string_view batch, const DeviceIndexes& devices, Duration delay) {
-        const auto branch = [&](std::size_t i) { return nlohmann::json(watch(devices[i], delay)).dump(); };
+        const auto branch = [&](std::size_t i) {
+            return trunk_.play([&](sim::Simulation& simulation) {
+                return nlohmann::json(watch(simulation, devices[i], delay)).dump();
+            });
+        };
         const auto tell = [&](std::size_t done) {
             options_.progress(batch, static_cast<double>(done) / static_cast<double>(devices.size()));
         };
@@ -65,22 +63,24 @@ public:
     }
 
 private:
-    Loss watch(std::size_t device, Duration delay) {
-        const TrueTime end{simulation_.scenario().score_until};
-        simulation_.run_for(std::min(delay, (end - simulation_.now()) / 2));
-        const TrueTime from = simulation_.now();
-        simulation_.station(device).power_off();
+    Loss watch(sim::Simulation& simulation, std::size_t device, Duration delay) const {
+        // The trunk has stopped just before the loss.
+        simulation.run_for(1us);
+        const TrueTime end{simulation.scenario().score_until};
+        simulation.run_for(std::min(delay, (end - simulation.now()) / 2));
+        const TrueTime from = simulation.now();
+        simulation.station(device).power_off();
         // A loop may hold on a weak path at first, so the whole time is watched. Even a short watch lasts until the
         // messages of the share's time have arrived or expired.
-        simulation_.run_until(std::clamp(from + 2 * share_watch, end, end + closing_silence));
-        Loss loss = cost_of(device, trial_so_far(simulation_, {from, end}));
-        loss.share = promised_share(simulation_.findings({from, std::min(from + share_watch, end)}).all.counts);
+        simulation.run_until(std::clamp(from + 2 * share_watch, end, end + closing_silence));
+        Loss loss = cost_of(device, trial_of(plant_, simulation.scenario(), simulation.findings({from, end})));
+        loss.share = promised_share(simulation.findings({from, std::min(from + share_watch, end)}).all.counts);
         return loss;
     }
 
     [[nodiscard]] Loss cost_of(std::size_t device, const Trial& without) const {
         const auto& flows = plant_.directory.flows;
-        std::set<std::string> ignored = broken_;
+        std::set<std::string> ignored = lost_loops(plant_, intact_);
         for (const FlowEntry& flow : flows) {
             if (flow.spec.device == plant_.directory.devices[device].address) ignored.insert(flow.loop);
         }
@@ -95,8 +95,8 @@ private:
 
     const Plant& plant_;
     const PlanOptions& options_;
-    std::set<std::string> broken_;
-    sim::Simulation simulation_;
+    Trunk trunk_;
+    Trial intact_;
 };
 
 /// Returns whether there were any others.
@@ -118,13 +118,13 @@ Losses find_losses(const Plant& plant, const std::optional<Scenario>& scenario, 
         if (std::holds_alternative<event::Open>(event.what)) event.lasts.reset();
     }
     part.seed = options.seed;
-    Trunk trunk(plant, part, options);
-    Losses found{trunk.grow()};
+    LossTrials trials(plant, part, options);
+    Losses found{trials.intact()};
 
     auto explained = loops_by_device(plant, found.intact);
     DeviceIndexes devices;
     for (const auto& [device, loops] : explained) devices.push_back(device);
-    found.losses = trunk.lose("One loss at a time", devices, 0s);
+    found.losses = trials.lose("One loss at a time", devices, 0s);
 
     // Near a plant's limit, any change makes some loops fall by chance. So one that does not lead through the lost
     // device must fall in a second run too.
@@ -132,7 +132,7 @@ Losses find_losses(const Plant& plant, const std::optional<Scenario>& scenario, 
     for (Loss loss : found.losses) {
         if (keep_only(loss, explained[loss.device])) doubtful.push_back(loss.device);
     }
-    for (const Loss& again : trunk.lose("Losses that cost distant loops, again", doubtful, second_delay)) {
+    for (const Loss& again : trials.lose("Losses that cost distant loops, again", doubtful, second_delay)) {
         explained[again.device].insert(again.lost.begin(), again.lost.end());
         explained[again.device].insert(again.interrupted.begin(), again.interrupted.end());
     }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "punctual/planner/packing.hpp"
 #include "punctual/plant/limits.hpp"
 
 namespace punctual::planner {
@@ -43,10 +44,32 @@ bool is_worse(const Plant& plant, const Trial& before, const Trial& after) {
         if (gained < 0) return true;
     }
     return lost_loops(plant, after).size() > lost_loops(plant, before).size() ||
-           promised_share(after.findings.all.counts) < promised_share(before.findings.all.counts) - share_scatter;
+           promised_share(after.findings.counts) < promised_share(before.findings.counts) - share_scatter;
 }
 
+struct PackedOffers {
+    std::vector<std::optional<Terms>> terms;
+    std::vector<std::string> trials;
+    std::size_t in_vain = 0;
+    bool withdrawn = false;
+
+    static auto fields(auto& self) { return std::tie(self.terms, self.trials, self.in_vain, self.withdrawn); }
+};
+
 }  // namespace
+
+std::string packed(const Offers& offers) {
+    PackedOffers all{offers.terms, {}, offers.in_vain, offers.withdrawn};
+    for (const Trial& trial : offers.trials) all.trials.push_back(packed(trial));
+    return pack(all);
+}
+
+Offers unpacked_offers(const std::string& bytes) {
+    const auto all = unpack<PackedOffers>(bytes);
+    Offers offers{all.terms, {}, all.in_vain, all.withdrawn};
+    for (const std::string& trial : all.trials) offers.trials.push_back(unpacked_trial(trial));
+    return offers;
+}
 
 bool depends_on_terms(std::string_view cause) {
     constexpr std::array unheard{"never_heard",  "device_silent", "no_route",

@@ -11,6 +11,7 @@ struct Terms {
     std::optional<Duration> min_period;  ///< It holds in alarms too, and lengthens a usual period that is shorter.
 
     bool operator==(const Terms&) const = default;
+    static auto fields(auto& self) { return std::tie(self.deadline, self.q, self.min_period); }
 };
 
 /// Weaker terms for flows that a plan did not admit, and what comes of taking them all.
@@ -20,6 +21,10 @@ struct Offers {
     std::size_t in_vain = 0;                  ///< Flows that asked for less in `trials` too, and were not admitted.
     bool withdrawn = false;                   ///< `trials` were worse than the plan's, so no terms are offered.
 };
+
+/// As for a trial.
+std::string packed(const Offers& offers);
+Offers unpacked_offers(const std::string& bytes);
 
 /// False for a cause that no terms would mend, such as a device that can't be heard.
 bool depends_on_terms(std::string_view cause);

@@ -20,10 +20,10 @@ std::string reason_of(const Plant& plant, const Trial& trial, std::size_t flow) 
 }
 
 Json outcome_json(const Plant& plant, const Trial& trial, std::size_t flow, const Names& names) {
-    const report::FlowFindings& found = trial.findings.flows[flow];
+    const Findings::Flow& found = trial.findings.flows[flow];
     Json outcome{{"admitted", trial.admitted[flow]},
                  {"hops", found.hops > 0 ? Json(found.hops) : Json()},
-                 {"bound_ms", found.path && found.path->bound ? Json(to_ms(*found.path->bound)) : Json()}};
+                 {"bound_ms", found.bound ? Json(to_ms(*found.bound)) : Json()}};
     if (trial.admitted[flow]) return outcome;
     const report::Change& why = trial.obstacle(flow);
     outcome.update({{"cause", cause_of(why)},
@@ -75,7 +75,7 @@ Json totals_json(const Trial& trial) {
             {"not_admitted", trial.admitted.size() - trial.count_admitted()},
             {"loops", trial.findings.loops},
             {"loops_held", trial.findings.loops_held},
-            {"promises_kept", trial.findings.breaches.empty()}};
+            {"promises_kept", trial.findings.promises_kept}};
 }
 
 /// The flows that the plan's trial admits, and its like with the offers does not.
@@ -158,34 +158,40 @@ std::string plan_json(const Plant& plant, const Plan& plan, const PlanOptions& o
     return report::json_text(result, 1) + '\n';
 }
 
-std::string plan_text(const Plant& plant, const Plan& plan, const PlanOptions& options) {
-    std::string text = heading_text(plant, options);
-    for (const Trial& trial : plan.trials) text += trial_text(plant, plan, trial);
-    if (plan.headroom) text += headroom_text(plant, *plan.headroom);
-    text += '\n';
-    for (const Trial& trial : plan.trials) {
-        const bool quiet = &trial == &plan.trials.front();
-        text += fmt::format("{}: {} of {} flows admitted, {} of {} loops whole{}\n",
-                            quiet ? "Quiet"
-                                  : fmt::format("Scenario from {:g} to {:g} s", to_seconds(plan.watched_from),
-                                                to_seconds(plan.watched_from) + trial.watched_s()),
-                            trial.count_admitted(), trial.admitted.size(), trial.findings.loops_held,
-                            trial.findings.loops, breach_text(trial));
-        if (const auto loops = lost_loops(plant, trial); !loops.empty())
-            text += fmt::format("  loops lost: {}\n", fmt::join(loops, ", "));
-        std::vector<std::string> untried;
-        for (std::size_t i = 0; i < trial.admitted.size(); ++i) {
-            if (trial.admitted[i] && trial.findings.flows[i].last.state == report::State::pending)
-                untried.push_back(plant.directory.flows[i].name);
+std::string admissions_text(const Plant& plant, const Plan& plan, const PlanOptions& options) {
+    const Trial& trial = plan.trials.back();
+    const bool quiet = plan.trials.size() == 1;
+    std::string text = quiet ? heading_text(plant, options) + "Quiet"
+                             : fmt::format("Scenario from {:g} to {:g} s", to_seconds(plan.watched_from),
+                                           to_seconds(plan.watched_from) + trial.watched_s());
+    text += fmt::format(": {} of {} flows admitted, {} of {} loops whole{}\n", trial.count_admitted(),
+                        trial.admitted.size(), trial.findings.loops_held, trial.findings.loops, breach_text(trial));
+    if (const auto loops = lost_loops(plant, trial); !loops.empty())
+        text += fmt::format("  loops lost: {}\n", fmt::join(loops, ", "));
+    std::vector<std::string> left_out;
+    std::vector<std::string> untried;
+    for (std::size_t i = 0; i < trial.admitted.size(); ++i) {
+        if (!trial.admitted[i]) {
+            left_out.push_back(plant.directory.flows[i].name);
+        } else if (trial.findings.flows[i].last.state == report::State::pending) {
+            untried.push_back(plant.directory.flows[i].name);
         }
-        if (!untried.empty())
-            text += fmt::format("  counted, though not open or not decided by then: {}\n",
-                                first_few({untried.begin(), untried.end()}));
     }
-    if (plan.later_events > 0)
+    if (!left_out.empty()) text += fmt::format("  not admitted: {}\n", first_few(left_out));
+    if (!untried.empty())
+        text += fmt::format("  counted, though not open or not decided by then: {}\n", first_few(untried));
+    if (!quiet && plan.later_events > 0)
         text += fmt::format("Events that begin later, and so played no part: {}\n", plan.later_events);
-    return text + offers_text(plant, plan, plan.offers, "weaker terms") +
-           offers_text(plant, plan, plan.rates, "slower rates") + sharing_text(plant, plan);
+    return text;
+}
+
+std::string details_text(const Plant& plant, const Plan& plan) {
+    std::string text;
+    for (const Trial& trial : plan.trials) text += trial_text(plant, plan, trial);
+    const std::string taken = offers_text(plant, plan, plan.offers, "weaker terms") +
+                              offers_text(plant, plan, plan.rates, "slower rates") + sharing_text(plant, plan);
+    if (!taken.empty()) text += '\n' + taken;
+    return plan.headroom ? text + headroom_text(plant, *plan.headroom) : text;
 }
 
 }  // namespace punctual::planner

@@ -1,170 +1,92 @@
 #include "punctual/planner/planner.hpp"
 
+#include <fmt/format.h>
+
 #include "punctual/planner/excerpt.hpp"
-#include "punctual/scenario/flow_events.hpp"
+#include "punctual/planner/offer_search.hpp"
 
 namespace punctual::planner {
 namespace {
 
-// The search for terms needs no reasons. A mesh that takes longer to form may lose an offer by this.
-constexpr Duration brief_settling = 25s;
-// The search tries each period shortened by this. A rate that only just fits fails on about two seeds in five.
-constexpr double period_margin = 0.75;
+/// Searches for offers that go on in branches, beside this process's own work. The progress shown is that of the
+/// first search that is not done, since they get the cores first.
+class Searches {
+public:
+    using Search = std::function<Offers(const PlanOptions&)>;
 
-/// What the flow at this place may ask for instead, the nearest first, given the last trial that did not admit it, if
-/// any.
-using Choices = std::function<std::vector<Terms>(std::size_t flow, const Trial* failed)>;
+    explicit Searches(const PlanOptions& options) : options_(options) {}
 
-using Step = std::vector<std::optional<Terms>>;
-
-/// For each priority, the first step that admits about as many of its slower flows as any. Flows share their air, so
-/// one that keeps a faster pace in an earlier step does so at the cost of the others.
-std::map<std::uint8_t, std::size_t> first_steps_with_room(const Plant& plant, const std::vector<Step>& asked,
-                                                          const std::vector<Trial>& tried) {
-    std::map<std::uint8_t, std::vector<int>> admitted;
-    for (std::size_t step = 0; step < asked.size(); ++step) {
-        for (std::size_t i = 0; i < asked[step].size(); ++i) {
-            if (!asked[step][i].value_or(Terms{}).min_period || !tried[step].admitted[i]) continue;
-            ++admitted.try_emplace(plant.directory.flows[i].spec.priority, asked.size()).first->second[step];
-        }
+    std::size_t start(const Search& search) {
+        const auto work = [&](const sim::Branches::Tell& tell) {
+            PlanOptions own = options_;
+            own.progress = [&](std::string_view batch, double done) { tell(fmt::format("{:f} {}", done, batch)); };
+            return packed(search(own));
+        };
+        return branches_.start(work, [this, number = started_++](const std::string& news) {
+            if (number == 0 || branches_.has_ended(number - 1))
+                options_.progress(news.substr(news.find(' ') + 1), std::stod(news));
+        });
     }
-    std::map<std::uint8_t, std::size_t> firsts;
-    for (const auto& [priority, counts] : admitted) {
-        const double enough = enough_share * std::ranges::max(counts);
-        firsts[priority] = std::ranges::find_if(counts, [&](int count) { return count >= enough; }) - counts.begin();
-    }
-    return firsts;
-}
 
-/// Each step is one run in which every flow that was not admitted asks for less.
-std::vector<std::optional<Terms>> find_terms(std::string_view batch, const Plant& plant,
-                                             const std::vector<Trial>& trials, const Choices& choices,
-                                             const Scenario& scenario, const PlanOptions& options) {
-    const std::size_t flows = plant.directory.flows.size();
-    std::vector<std::optional<Terms>> found(flows);
-    std::vector<Step> asked;
-    for (std::size_t i = 0; i < flows; ++i) {
-        const auto failed =
-            std::find_if(trials.rbegin(), trials.rend(), [&](const Trial& trial) { return !trial.admitted[i]; });
-        if (failed != trials.rend() && !depends_on_terms(failed->obstacle(i).cause)) continue;
-        const FlowSpec& spec = plant.directory.flows[i].spec;
-        const std::vector<Terms> terms = choices(i, failed != trials.rend() ? &*failed : nullptr);
-        for (std::size_t step = 0; step < terms.size(); ++step) {
-            if (terms[step] == Terms{spec.deadline, spec.q}) continue;
-            asked.resize(std::max(asked.size(), step + 1), found);
-            asked[step][i] = terms[step];
-        }
+    /// For this process's own work.
+    PlanOptions meanwhile() {
+        PlanOptions own = options_;
+        own.progress = [this](std::string_view batch, double done) {
+            branches_.listen(false);
+            if (branches_.running() == 0) options_.progress(batch, done);
+        };
+        return own;
     }
-    std::vector<Run> steps;
-    for (Step terms : asked) {
-        for (std::optional<Terms>& each : terms) {
-            if (each && each->min_period) each->min_period = scaled(*each->min_period, period_margin);
-        }
-        const Plant offered = with_terms(plant, terms);
-        steps.push_back({"offer", offered, at_offered_rates(scenario, plant, offered)});
-    }
-    const std::vector<Trial> tried = run_trials(batch, steps, options);
-    std::map<std::uint8_t, std::size_t> first_steps = first_steps_with_room(plant, asked, tried);
-    for (std::size_t step = 0; step < tried.size(); ++step) {
-        for (std::size_t i = 0; i < flows; ++i) {
-            if (step < first_steps[plant.directory.flows[i].spec.priority]) continue;
-            if (tried[step].admitted[i] && !found[i]) found[i] = asked[step][i];
-        }
-    }
-    return found;
-}
 
-Duration fastest_pace(const Plant& plant, const Scenario& scenario, std::size_t flow) {
-    Duration pace = plant.directory.flows[flow].spec.period;
-    for (const auto& alarm : events_of(plant.directory, scenario, flow).alarms) pace = std::min(pace, alarm.period);
-    return pace;
-}
+    Offers result(std::size_t number) { return unpacked_offers(branches_.result(number)); }
 
-/// The last device before the flow's gateway.
-std::size_t last_relay(const Trial& trial, std::size_t flow) {
-    const DeviceIndexes& way = trial.traffic.ways[flow];
-    return way.at(std::max<std::size_t>(way.size(), 2) - 2);
-}
-
-/// A flow that is out where others are shed may be short of room too, whichever rule has marked it.
-std::string_view cause_for_rates(const Trial& trial, std::size_t flow) {
-    for (std::size_t other = 0; other < trial.admitted.size(); ++other) {
-        if (trial.obstacle(other).cause == "shed" && last_relay(trial, other) == last_relay(trial, flow)) return "shed";
-    }
-    return trial.obstacle(flow).cause;
-}
-
-/// The admitted flows that take all the room of shed ones which have no offer: they pass the same last relay, are no
-/// slower and no more important, and are in no loop.
-std::set<std::size_t> rivals_of_unserved(const Plant& plant, const Trial& trial, const Offers& offers) {
-    const std::vector<FlowEntry>& flows = plant.directory.flows;
-    std::map<std::size_t, FlowIndexes> by_last_relay;
-    std::vector<Duration> paces;
-    for (std::size_t i = 0; i < flows.size(); ++i) {
-        by_last_relay[last_relay(trial, i)].push_back(i);
-        paces.push_back(fastest_pace(plant, trial.scenario, i));
-    }
-    std::set<std::size_t> rivals;
-    for (const auto& [relay, sharing] : by_last_relay) {
-        for (const std::size_t shed : sharing) {
-            if (trial.admitted[shed] || offers.terms[shed] || trial.obstacle(shed).cause != "shed") continue;
-            for (const std::size_t other : sharing) {
-                if (trial.admitted[other] && flows[other].loop.empty() && paces[other] <= paces[shed] &&
-                    flows[other].spec.priority >= flows[shed].spec.priority)
-                    rivals.insert(other);
-            }
-        }
-    }
-    return rivals;
-}
-
-/// How many of the flows that the trial did not admit have an offer.
-std::size_t served(const Trial& trial, const Offers& offers) {
-    std::size_t count = 0;
-    for (std::size_t i = 0; i < offers.terms.size(); ++i) count += offers.terms[i] && !trial.admitted[i] ? 1 : 0;
-    return count;
-}
+private:
+    const PlanOptions& options_;
+    std::size_t started_ = 0;
+    sim::Branches branches_;
+};
 
 }  // namespace
 
-Plan make_plan(const Plant& plant, const std::optional<Scenario>& scenario, const PlanOptions& options) {
+Plan make_plan(const Plant& plant, const std::optional<Scenario>& scenario, const PlanOptions& options,
+               const std::function<void(const Plan&)>& on_trial) {
     const Watched hardest = watched(scenario, options);
     Plan plan{.watched_from = hardest.from};
     const Scenario whole = scenario.value_or(Scenario{});
     for (const Event& event : whole.events) plan.later_events += event.at >= hardest.from + hardest.length ? 1 : 0;
-    const auto run = [&](std::string_view batch, const Plant& tried) {
-        std::vector<Run> runs{{"quiet", tried, watched(std::nullopt, options).part}};
-        if (scenario) runs.push_back({"scenario", tried, at_offered_rates(hardest.part, plant, tried)});
-        return run_trials(batch, runs, options);
-    };
-    plan.trials = run("The plant as it is", plant);
-    Scenario brief = excerpt(whole, hardest.from, hardest.length, brief_settling);
-    brief.seed = options.seed;
-    const auto offer = [&](std::string_view batch, const Choices& choices) {
-        return confirm_offers(plant, plan.trials, find_terms(batch, plant, plan.trials, choices, brief, options),
-                              [&](const Plant& offered) { return run("With the offers taken", offered); });
-    };
-    plan.offers = offer("Weaker terms", [&](std::size_t flow, const Trial* failed) {
-        if (failed == nullptr) return std::vector<Terms>();
-        const auto& path = failed->findings.flows[flow].path;
-        return terms_to_try(plant.directory.flows[flow].spec, failed->obstacle(flow).cause,
-                            path ? path->bound : std::nullopt);
-    });
-    const auto slower = [&](std::size_t flow, const Trial& trial, std::string_view cause) {
-        return rates_to_try(plant.directory.flows[flow].spec, cause, fastest_pace(plant, trial.scenario, flow));
-    };
-    const Choices own_rates = [&](std::size_t flow, const Trial* failed) {
-        return failed != nullptr ? slower(flow, *failed, cause_for_rates(*failed, flow)) : std::vector<Terms>();
-    };
-    plan.rates = offer("Slower rates", own_rates);
-    if (const std::set<std::size_t> rivals = rivals_of_unserved(plant, plan.trials.back(), plan.rates);
-        !rivals.empty()) {
-        Offers shared = offer("Shared rates", [&](std::size_t flow, const Trial* failed) {
-            return rivals.contains(flow) ? slower(flow, plan.trials.back(), "shed") : own_rates(flow, failed);
-        });
-        if (served(plan.trials.back(), shared) > served(plan.trials.back(), plan.rates)) plan.rates = std::move(shared);
+
+    // The headroom's alarms all begin from one cold start. Without lasting conditions, that is the quiet run's too.
+    const Run quiet{"quiet", plant, watched(std::nullopt, options).part};
+    Run calm = quiet;
+    calm.scenario.events = lasting_conditions(hardest.part);
+    const bool quiet_is_calm = options.headroom && calm.scenario.events.empty();
+    Batch quiet_run("The quiet plant", options);
+    Batch scenario_run("The scenario", options);
+    if (!quiet_is_calm) quiet_run.start(quiet);
+    // On one core, the scenario would hold the quiet plant's answer up.
+    const bool side_by_side = options.jobs > 1;
+    if (scenario && side_by_side) scenario_run.start({"scenario", plant, hardest.part});
+    std::optional<Trunk> trunk;
+    if (options.headroom) trunk.emplace(calm, options).grow(calm.scenario.score_from);
+    if (quiet_is_calm) quiet_run.start(*trunk, quiet.name, quiet.scenario);
+    plan.trials.push_back(quiet_run.trial(0));
+    on_trial(plan);
+    if (scenario) {
+        if (!side_by_side) scenario_run.start({"scenario", plant, hardest.part});
+        plan.trials.push_back(scenario_run.trial(0));
+        on_trial(plan);
     }
-    if (options.headroom) plan.headroom = find_headroom(plant, plan.trials.front(), plan.trials.back(), options);
+
+    Searches searches(options);
+    const std::size_t terms =
+        searches.start([&](const PlanOptions& own) { return find_weaker_terms(plant, scenario, plan.trials, own); });
+    const std::size_t rates =
+        searches.start([&](const PlanOptions& own) { return find_slower_rates(plant, scenario, plan.trials, own); });
+    if (trunk)
+        plan.headroom = find_headroom(plant, plan.trials.front(), plan.trials.back(), *trunk, searches.meanwhile());
+    trunk.reset();
+    plan.offers = searches.result(terms);
+    plan.rates = searches.result(rates);
     return plan;
 }
 

@@ -18,7 +18,10 @@ struct Plan {
     std::optional<Headroom> headroom;
 };
 
-/// Runs the real protocol in the simulator.
-Plan make_plan(const Plant& plant, const std::optional<Scenario>& scenario, const PlanOptions& options);
+/// Runs the real protocol in the simulator. `on_trial` is given the plan so far each time that it has got one more of
+/// its `trials`, which is long before the rest. No other thread may be running.
+Plan make_plan(
+    const Plant& plant, const std::optional<Scenario>& scenario, const PlanOptions& options,
+    const std::function<void(const Plan&)>& on_trial = [](const Plan&) {});
 
 }  // namespace punctual::planner

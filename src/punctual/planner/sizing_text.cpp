@@ -52,11 +52,11 @@ std::string alarm_text(const Headroom& headroom) {
 }
 
 Json trial_json(const Plant& plant, const Trial& trial) {
-    return {{"promised_share", four_places(promised_share(trial.findings.all.counts))},
+    return {{"promised_share", four_places(promised_share(trial.findings.counts))},
             {"not_admitted", std::ranges::count(trial.admitted, false)},
             {"loops", trial.findings.loops},
             {"loops_lost", lost_loops(plant, trial)},
-            {"promises_kept", trial.findings.breaches.empty()}};
+            {"promises_kept", trial.findings.promises_kept}};
 }
 
 std::string additions_text(const Plant& plant, const Fix& fix) {
@@ -113,7 +113,7 @@ std::string verdict_text(const Plant& plant, const Fix& fix, bool added) {
 
 std::string totals_text(const Plant& plant, const Trial& trial) {
     return fmt::format("share {:.3f}, {} of {} flows admitted, {} of {} loops whole{}\n",
-                       promised_share(trial.findings.all.counts), trial.count_admitted(), trial.admitted.size(),
+                       promised_share(trial.findings.counts), trial.count_admitted(), trial.admitted.size(),
                        trial.findings.loops - lost_loops(plant, trial).size(), trial.findings.loops,
                        breach_text(trial));
 }

@@ -27,6 +27,9 @@ public:
     /// The plant must outlive it.
     TrafficMeter(const Plant& plant, const Scenario& scenario);
 
+    /// Replaces the scored seconds, before they begin.
+    void watch(Span scored) { scored_ = scored; }
+
     void on_transmit(TrueTime now, RadioPlace place, const Transmission& transmission) override;
     void on_hop(TrueTime now, RadioPlace place, Address to, const mesh::Message& message) override;
     void on_transmit_done(TrueTime now, RadioPlace place, TransmitResult& result) override;

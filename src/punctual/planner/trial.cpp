@@ -1,74 +1,104 @@
 #include "punctual/planner/trial.hpp"
 
-#include <atomic>
-#include <future>
-
+#include "punctual/planner/packing.hpp"
 #include "punctual/scenario/flow_events.hpp"
-#include "punctual/sim/simulation.hpp"
+
+namespace punctual {
+
+template <>
+struct Fields<report::Counts> {
+    static auto of(auto& self) {
+        auto& [sent, promised, on_time, kept, late_receipts] = self;
+        return std::tie(sent, promised, on_time, kept, late_receipts);
+    }
+};
+
+template <>
+struct Fields<report::Change> {
+    static auto of(auto& self) {
+        auto& [at, state, state_text, reason, cause, blame] = self;
+        return std::tie(at, state, state_text, reason, cause, blame);
+    }
+};
+
+template <>
+struct Fields<planner::Findings::Flow> {
+    static auto of(auto& self) {
+        auto& [counts, alarmed, last, mark, hops, bound] = self;
+        return std::tie(counts, alarmed, last, mark, hops, bound);
+    }
+};
+
+template <>
+struct Fields<planner::Findings> {
+    static auto of(auto& self) {
+        auto& [flows, counts, loops, loops_held, promises_kept, formed_at] = self;
+        return std::tie(flows, counts, loops, loops_held, promises_kept, formed_at);
+    }
+};
+
+template <>
+struct Fields<planner::Traffic> {
+    static auto of(auto& self) {
+        auto& [ways, ways_up, on_air] = self;
+        return std::tie(ways, ways_up, on_air);
+    }
+};
+
+}  // namespace punctual
 
 namespace punctual::planner {
 namespace {
 
-Trial trial_of(const sim::Simulation& simulation, report::Findings findings) {
-    Trial trial{.scenario = simulation.scenario(), .findings = std::move(findings)};
-    for (std::size_t i = 0; i < trial.findings.flows.size(); ++i) {
-        const report::FlowFindings& found = trial.findings.flows[i];
-        // A flow that opens or closes while it is watched can't be admitted throughout.
-        const bool comes_and_goes = !events_of(simulation.plant().directory, trial.scenario, i).opens.empty();
-        const bool in_vain = found.never_admitted && found.last.state == report::State::closed;
-        trial.admitted.push_back(found.held || (comes_and_goes && !found.mark && !in_vain));
-    }
-    return trial;
-}
+struct PackedTrial {
+    std::string name;
+    Findings findings;
+    Buffer admitted;
+    Traffic traffic;
 
-/// Adds to `simulated_us` as it goes.
-Trial run_trial(const Run& run, std::atomic<std::int64_t>& simulated_us) {
-    TrafficMeter meter(run.plant, run.scenario);
-    sim::Simulation simulation(run.plant, run.scenario, {.taps = {&meter}});
-    for (const TrueTime end{run.scenario.duration}; simulation.now() < end;) {
-        const Duration step = std::min<Duration>(1s, end - simulation.now());
-        simulation.run_for(step);
-        simulated_us += step.count();
-    }
-    Trial trial = trial_of(simulation, *simulation.finish().findings);
-    trial.name = run.name;
-    trial.traffic = meter.traffic(trial.findings);
-    return trial;
+    static auto fields(auto& self) { return std::tie(self.name, self.findings, self.admitted, self.traffic); }
+};
+
+Duration time_of_forming(const report::Findings& found) {
+    std::vector<int> admitted{0};
+    for (const report::Moment& moment : found.timeline)
+        admitted.push_back(admitted.back() + moment.state_changes[number(report::State::admitted)]);
+    const int most = std::ranges::max(admitted);
+    return (std::ranges::find_if(admitted, [&](int count) { return 10 * count >= 9 * most; }) - admitted.begin()) *
+           found.moment_length;
 }
 
 }  // namespace
 
 const report::Change& Trial::obstacle(std::size_t flow) const {
-    const report::FlowFindings& found = findings.flows[flow];
+    const Findings::Flow& found = findings.flows[flow];
     return found.mark ? *found.mark : found.last;
 }
 
-std::vector<Trial> run_trials(std::string_view batch, const std::vector<Run>& runs, const PlanOptions& options) {
-    std::vector<Trial> trials(runs.size());
-    Duration total{};
-    for (const Run& run : runs) total += run.scenario.duration;
-    std::atomic<std::size_t> next = 0;
-    std::atomic<std::int64_t> simulated_us = 0;
-    const auto work = [&] {
-        for (std::size_t i = next++; i < runs.size(); i = next++) {
-            trials[i] = run_trial(runs[i], simulated_us);
-        }
-    };
-    const auto tell = [&] {
-        options.progress(batch, static_cast<double>(simulated_us) / static_cast<double>(total.count()));
-    };
-    std::vector<std::future<void>> workers(std::min(options.jobs, runs.size()));
-    for (auto& worker : workers) worker = std::async(std::launch::async, work);
-    for (auto& worker : workers) {
-        while (worker.wait_for(200ms) != std::future_status::ready) tell();
-        worker.get();
-        tell();
+Trial trial_of(const Plant& plant, const Scenario& scenario, const report::Findings& found) {
+    Trial trial{
+        .scenario = scenario,
+        .findings = {
+            {}, found.all.counts, found.loops, found.loops_held, found.breaches.empty(), time_of_forming(found)}};
+    for (std::size_t i = 0; i < found.flows.size(); ++i) {
+        const report::FlowFindings& flow = found.flows[i];
+        trial.findings.flows.push_back(
+            {flow.counts, flow.alarmed, flow.last, flow.mark, flow.hops, flow.path ? flow.path->bound : std::nullopt});
+        // A flow that opens or closes while it is watched can't be admitted throughout.
+        const bool comes_and_goes = !events_of(plant.directory, scenario, i).opens.empty();
+        const bool in_vain = flow.never_admitted && flow.last.state == report::State::closed;
+        trial.admitted.push_back(flow.held || (comes_and_goes && !flow.mark && !in_vain));
     }
-    return trials;
+    return trial;
 }
 
-Trial trial_so_far(const sim::Simulation& simulation, Span watched) {
-    return trial_of(simulation, simulation.findings(watched));
+std::string packed(const Trial& trial) {
+    return pack(PackedTrial{trial.name, trial.findings, {trial.admitted.begin(), trial.admitted.end()}, trial.traffic});
+}
+
+Trial unpacked_trial(const std::string& bytes) {
+    auto [name, findings, admitted, traffic] = unpack<PackedTrial>(bytes);
+    return {std::move(name), {}, std::move(findings), {admitted.begin(), admitted.end()}, std::move(traffic)};
 }
 
 double promised_share(const report::Counts& counts) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <set>
 #include <string>
 #include <vector>
@@ -9,10 +10,7 @@
 #include "punctual/planner/traffic.hpp"
 #include "punctual/plant/scenario.hpp"
 #include "punctual/report/findings.hpp"
-
-namespace punctual::sim {
-class Simulation;
-}
+#include "punctual/sim/cores.hpp"
 
 namespace punctual::planner {
 
@@ -30,8 +28,9 @@ struct PlanOptions {
     /// seconds.
     std::optional<Duration> watch;
     bool headroom = true;
-    std::size_t jobs = 2;  ///< Runs at a time. No answer depends on it.
-    /// Told how far each batch of runs has come, from 0 to 1, on the caller's thread.
+    std::size_t jobs = 2;  ///< Cores to use. No answer depends on it.
+    std::shared_ptr<sim::Cores> cores = std::make_shared<sim::Cores>(jobs);
+    /// Told how far each batch of runs has come, from 0 to 1.
     std::function<void(std::string_view batch, double done)> progress = [](std::string_view, double) {};
 };
 
@@ -41,11 +40,30 @@ struct Run {
     Scenario scenario;
 };
 
+/// What the planner reads of `report::Findings`, under the same names.
+struct Findings {
+    struct Flow {
+        report::Counts counts;
+        bool alarmed = false;
+        report::Change last;
+        std::optional<report::Change> mark;
+        std::uint8_t hops = 0;
+        std::optional<Duration> bound;  ///< The last that was stated.
+    };
+
+    std::vector<Flow> flows;
+    report::Counts counts;  ///< Of all flows.
+    std::uint64_t loops = 0;
+    std::uint64_t loops_held = 0;
+    bool promises_kept = true;
+    Duration formed_at{};  ///< By then the cold start had admitted nine in ten of the flows that it ever did.
+};
+
 /// One simulated run of a plant.
 struct Trial {
     std::string name;
     Scenario scenario;  ///< As it was run.
-    report::Findings findings;
+    Findings findings;
     std::vector<bool> admitted;  ///< For each flow: it was admitted for as long as it was watched.
     Traffic traffic;
 
@@ -57,11 +75,12 @@ struct Trial {
     [[nodiscard]] const report::Change& obstacle(std::size_t flow) const;
 };
 
-/// Runs the real protocol in the simulator. The trials are in the order of the runs.
-std::vector<Trial> run_trials(std::string_view batch, const std::vector<Run>& runs, const PlanOptions& options);
+/// The scenario's run, by what was found of it. It has no name and no traffic.
+Trial trial_of(const Plant& plant, const Scenario& scenario, const report::Findings& found);
 
-/// Of a run that is still under way. It has no traffic.
-Trial trial_so_far(const sim::Simulation& simulation, Span watched);
+/// For a trial that comes from another process. The bytes leave its scenario out.
+std::string packed(const Trial& trial);
+Trial unpacked_trial(const std::string& bytes);
 
 /// Promised and on time, of those sent; 1 if none was.
 double promised_share(const report::Counts& counts);

@@ -37,6 +37,14 @@ void ControllerApplication::on_wakeup(Instant now) {
     if (!ended_ && now >= next_paths_) note_paths(now);
 }
 
+void ControllerApplication::follow_scenario(Instant now) {
+    wakeups_ = {};
+    for (std::size_t i = 0; i < scripts_.size(); ++i) {
+        scripts_[i].follow_scenario(now);
+        wakeups_.emplace(scripts_[i].next_wakeup(), i);
+    }
+}
+
 void ControllerApplication::end() {
     ended_ = true;
     wakeups_ = {};

@@ -17,6 +17,8 @@ public:
 
     [[nodiscard]] Instant next_wakeup() const;
     void on_wakeup(Instant now);
+    /// As `FlowScript::follow_scenario`.
+    void follow_scenario(Instant now);
     /// The scenario is over: it sends no more, and writes down nothing of the stop that follows.
     void end();
 

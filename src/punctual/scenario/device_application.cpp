@@ -25,6 +25,10 @@ void DeviceApplication::on_wakeup(Instant now, Device& device) {
     }
 }
 
+void DeviceApplication::follow_scenario(Instant now) {
+    for (FlowScript& script : scripts_) script.follow_scenario(now);
+}
+
 void DeviceApplication::on_command(Instant now, FlowId flow, const Payload& payload) {
     setting_.rows.add(MessageRow{Stage::delivered, flow, setting_.clock.when(now), view(payload)});
 }

@@ -17,6 +17,8 @@ public:
 
     [[nodiscard]] Instant next_wakeup() const;
     void on_wakeup(Instant now, Device& device);
+    /// As `FlowScript::follow_scenario`.
+    void follow_scenario(Instant now);
 
     void on_command(Instant now, FlowId flow, const Payload& payload) override;
     /// A scenario's valves have no position to make safe.

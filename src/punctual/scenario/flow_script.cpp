@@ -14,9 +14,10 @@ constexpr Duration longest_hiccup = 250ms;
 
 FlowScript::FlowScript(Instant now, const ApplicationSetting& setting, std::size_t flow_index, End end)
     : setting_(setting),
+      flow_index_(flow_index),
       flow_(setting.directory.flows[flow_index].spec),
-      timetable_(timetable_of(flow_, events_of(setting.directory, setting.scenario, flow_index),
-                              end_of_sending(setting.scenario))),
+      sends_((flow_.direction == Direction::up) == (end == End::device)),
+      timetable_(make_timetable()),
       payloads_(flow_, setting.seed, setting.scenario.duration),
       next_change_(now) {
     // Nothing is promised in a scenario's first seconds, so a start then has no earlier reading to keep clear of.
@@ -27,7 +28,7 @@ FlowScript::FlowScript(Instant now, const ApplicationSetting& setting, std::size
         return stretch.period < flow_.min_period && local(stretch.span.from) < waited &&
                now < local(stretch.span.until);
     });
-    if ((flow_.direction == Direction::up) == (end == End::device)) seek(restarts && !is_over_rate ? waited : now, now);
+    if (sends_) seek(restarts && !is_over_rate ? waited : now, now);
     next_message_ = beat_;
 }
 
@@ -48,6 +49,19 @@ FlowScript::Cue FlowScript::on_wakeup(Instant now) {
     }
     next_message_ = std::max(beat_, earliest);
     return cue;
+}
+
+void FlowScript::follow_scenario(Instant now) {
+    if (!sends_) return;
+    timetable_ = make_timetable();
+    stretch_ = 0;
+    seek(now + 1us, now);
+    next_message_ = beat_;
+}
+
+Timetable FlowScript::make_timetable() const {
+    return timetable_of(flow_, events_of(setting_.directory, setting_.scenario, flow_index_),
+                        end_of_sending(setting_.scenario));
 }
 
 void FlowScript::follow_lives(Instant now, Cue& cue) {

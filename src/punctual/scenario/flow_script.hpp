@@ -26,15 +26,20 @@ public:
     [[nodiscard]] const FlowSpec& flow() const { return flow_; }
     [[nodiscard]] Instant next_wakeup() const { return std::min(next_change_, next_message_); }
     Cue on_wakeup(Instant now);
+    /// The setting's scenario has got other alarms or another end, all after `now`.
+    void follow_scenario(Instant now);
 
 private:
+    [[nodiscard]] Timetable make_timetable() const;
     void follow_lives(Instant now, Cue& cue);
     /// Moves on to the first beat that is not before `earliest`, in a stretch that has not ended at `now`.
     void seek(Instant earliest, Instant now);
     [[nodiscard]] Instant local(TrueTime time) const;
 
     ApplicationSetting setting_;
+    std::size_t flow_index_;
     FlowSpec flow_;
+    bool sends_;
     Timetable timetable_;
     Payloads payloads_;
     bool open_ = false;

@@ -16,6 +16,9 @@ public:
     [[nodiscard]] Network::Port& port() { return port_; }
     /// Makes an application's calls from outside the simulation. Only while it is running.
     void act(const std::function<void(ControlPort&)>& action);
+    void follow_scenario() override {
+        if (started()) call([this](Instant now) { program_->follow_scenario(now); });
+    }
 
 private:
     void start() override;

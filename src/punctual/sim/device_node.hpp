@@ -16,6 +16,9 @@ public:
     [[nodiscard]] Device& device() { return device_.value(); }
     /// Starts to load its state into the cache, for an event that is about to come.
     void warm_up();
+    void follow_scenario() override {
+        if (started()) call([this](Instant now) { program_->follow_scenario(now); });
+    }
     /// Writes its setup file, as `punctual renew` does.
     void give_keys(const PlantKeys& keys);
     /// Gives it a file with the values and units of these lists, which it keeps whatever the plant is given later.

@@ -26,6 +26,8 @@ public:
     void power_off();
     void pause();
     void resume();
+    /// See `Simulation::go_on_with`.
+    virtual void follow_scenario() {}
 
     /// Makes a call into the logic, which may change when it wants to wake.
     template <class Call>

@@ -16,6 +16,10 @@ public:
         application_.on_wakeup(now, device);
         wakeup_ = application_.next_wakeup();
     }
+    void follow_scenario(Instant now) override {
+        application_.follow_scenario(now);
+        wakeup_ = application_.next_wakeup();
+    }
     void on_command(Instant now, FlowId flow, const Payload& payload) override {
         application_.on_command(now, flow, payload);
     }
@@ -33,6 +37,7 @@ public:
 
     [[nodiscard]] Instant next_wakeup() const override { return application_.next_wakeup(); }
     void on_wakeup(Instant now) override { application_.on_wakeup(now); }
+    void follow_scenario(Instant now) override { application_.follow_scenario(now); }
 
 private:
     ControllerApplication application_;

@@ -14,6 +14,8 @@ class DeviceProgram : public DeviceListener {
 public:
     [[nodiscard]] virtual Instant next_wakeup() const = 0;
     virtual void on_wakeup(Instant now, Device& device) = 0;
+    /// See `Simulation::go_on_with`.
+    virtual void follow_scenario(Instant /*now*/) {}
 };
 
 class ControlProgram {
@@ -21,6 +23,8 @@ public:
     virtual ~ControlProgram() = default;
     [[nodiscard]] virtual Instant next_wakeup() const { return never; }
     virtual void on_wakeup(Instant /*now*/) {}
+    /// See `Simulation::go_on_with`.
+    virtual void follow_scenario(Instant /*now*/) {}
 };
 
 /// The setting's clock is that of the program's host.

@@ -4,18 +4,41 @@
 #include <unistd.h>
 
 namespace punctual::sim {
+namespace {
+
+using Wall = std::chrono::steady_clock;
+
+bool has_terminal() { return isatty(STDERR_FILENO) != 0; }
+
+/// True if a line is due, which then counts as shown.
+bool take_progress_turn() {
+    static Wall::time_point due = Wall::now() + (has_terminal() ? 200ms : 2s);
+    if (Wall::now() < due) return false;
+    due = Wall::now() + (has_terminal() ? 200ms : 10s);
+    return true;
+}
+
+/// The work goes on if its log can't be written.
+void print_progress(std::string_view text) {
+    std::fputs((has_terminal() ? fmt::format("\r\033[K{}", text) : fmt::format("{}\n", text)).c_str(), stderr);
+}
+
+}  // namespace
+
+void show_progress_line(std::string_view text) {
+    if (take_progress_turn()) print_progress(text);
+}
+
+void wipe_progress_line() {
+    if (has_terminal()) print_progress("");
+}
 
 void run_with_progress(std::span<Simulation* const> areas, TrueTime end) {
-    using Wall = std::chrono::steady_clock;
     Simulation& simulation = *areas.front();
-    if (isatty(STDERR_FILENO) == 0) return simulation.run_until(end);
-
     const Wall::time_point began = Wall::now();
-    Wall::time_point shown = began;
     while (simulation.now() < end) {
         simulation.run_until(std::min(simulation.now() + 100ms, end));
-        if (Wall::now() - shown < 200ms) continue;
-        shown = Wall::now();
+        if (!take_progress_turn()) continue;
         std::size_t flows = 0;
         std::ptrdiff_t admitted = 0;
         for (Simulation* area : areas) {
@@ -26,10 +49,11 @@ void run_with_progress(std::span<Simulation* const> areas, TrueTime end) {
             });
         }
         const double run_s = in_seconds(simulation.now());
-        fmt::print(stderr, "\r\033[K{:.0f} of {:.0f} s, {} of {} flows admitted, {:.1f} times real time", run_s,
-                   in_seconds(end), admitted, flows, run_s / std::chrono::duration<double>(shown - began).count());
+        print_progress(fmt::format("{:.0f} of {:.0f} s, {} of {} flows admitted, {:.1f} times real time", run_s,
+                                   in_seconds(end), admitted, flows,
+                                   run_s / std::chrono::duration<double>(Wall::now() - began).count()));
     }
-    fmt::print(stderr, "\r\033[K");
+    wipe_progress_line();
 }
 
 }  // namespace punctual::sim

@@ -76,6 +76,7 @@ public:
     std::chrono::steady_clock::time_point began = std::chrono::steady_clock::now();
     Plant plant;
     Scenario scenario;
+    std::vector<std::vector<Event>> former_events;  ///< The faults that are scheduled refer to them.
     Options options;
     Recorder recorder{plant, scenario, options.record};
     FanOut sinks;
@@ -152,6 +153,16 @@ Report Simulation::finish() {
 }
 
 report::Findings Simulation::findings(Span scored) const { return parts_->recorder.findings(scored); }
+
+void Simulation::go_on_with(Scenario scenario) {
+    parts_->former_events.push_back(std::exchange(parts_->scenario, std::move(scenario)).events);
+    for (const auto& station : parts_->stations) station->follow_scenario();
+    controller().follow_scenario();
+}
+
+void Simulation::join_threads() {
+    for (const std::size_t index : gateways()) gateway(index).processor().join_threads();
+}
 
 void Simulation::at(TrueTime time, std::function<void()> action) { parts_->agenda.at(time, std::move(action)); }
 

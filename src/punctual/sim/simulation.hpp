@@ -42,6 +42,12 @@ public:
     /// As `Recorder::findings`.
     [[nodiscard]] report::Findings findings(Span scored) const;
 
+    /// Plays the rest of another scenario. That may differ from the present one only in alarms and in its ends, and
+    /// only after now. The report's figures on the air stay those of the first scenario's scored seconds.
+    void go_on_with(Scenario scenario);
+    /// Waits until the simulation has no thread of its own, as it must before its process branches or ends.
+    void join_threads();
+
     /// The action may do anything but move time.
     void at(TrueTime time, std::function<void()> action);
     /// Writes a changed list into the folders that devices and gateways start from. It keeps every device in its place.
