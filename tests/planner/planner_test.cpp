@@ -104,7 +104,8 @@ TEST(Planner, GivesTheAdmissionsBeforeItSearchesFurther) {
 
 TEST(Batch, AnAlarmThatBranchesOffACalmPlantIsAsFromAColdStart) {
     const Plant plant = small_plant();
-    const Scenario calm{.duration = 38s, .score_from = 30s, .score_until = 35s, .events = {{33s, 1s, event::PowerOff{{3}}}}};
+    const Scenario calm{
+        .duration = 38s, .score_from = 30s, .score_until = 35s, .events = {{33s, 1s, event::PowerOff{{3}}}}};
     Scenario alarm{.duration = 53s, .score_from = 30s, .score_until = 50s, .events = calm.events};
     alarm.events.push_back({30s, {}, event::Alarm{{0}, 50ms}});
     const PlanOptions options;

@@ -2,6 +2,7 @@
 
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/complex_options.hpp"
+#include "punctual/cli/progress_bar.hpp"
 #include "punctual/live/provisioning/consult.hpp"
 #include "punctual/live/provisioning/founding.hpp"
 #include "punctual/live/provisioning/held_back.hpp"
@@ -69,8 +70,10 @@ private:
             live::consult_gateways(lease.folder(), {.loaded = plant, .addresses = addresses, .recover = recover_});
         for (const std::string& held : live::hold_back(lease.folder(), running, plant, addresses, recover_))
             fmt::print(stderr, "{}\n", held);
+        std::optional<Busy> busy(std::in_place, "Writing the folders of " + plant.name, plant);
         live::provision(lease.folder(), plant, addresses,
                         recover_ && running.gateways.empty() ? live::Stores::lost : live::Stores::kept, never_ran_);
+        busy.reset();
         name_unseen_founders(lease.folder(), plant.directory);
         if (running.gateways.empty()) live::close_trial(lease.folder());
         live::note_origin(lease.folder(), options_.plant.folder);

@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "punctual/cli/command.hpp"
+#include "punctual/cli/progress_bar.hpp"
 #include "punctual/cli/shared_options.hpp"
 #include "punctual/record/record_folder.hpp"
 #include "punctual/record/terms.hpp"
@@ -27,8 +28,10 @@ public:
         Scenario scenario = load_scenario(scenario_file_, plant);
         put_off(scenario, from_seconds(settle_s_));
         Recorder recorder(plant, scenario, std::nullopt);
+        std::optional<Busy> busy("Reading and judging the record");
         read_record(record_, plant.directory, recorder);
         const Report report = recorder.finish({.driver = "report"});
+        busy.reset();
         fmt::print("{}", json_ ? report.json : report.text);
         return report.promises_kept ? ExitStatus::ok : ExitStatus::broken;
     }

@@ -2,6 +2,7 @@
 
 #include "punctual/cli/area_runs.hpp"
 #include "punctual/cli/command.hpp"
+#include "punctual/cli/progress_bar.hpp"
 #include "punctual/mesh/plan/fitted.hpp"
 #include "punctual/report/complex_report.hpp"
 #include "punctual/sim/complex_simulation.hpp"
@@ -66,9 +67,13 @@ private:
         }
         sim::RelayTrace trace(plant.directory, traced_relays(plant.directory));
         if (!traced_.empty()) options.taps.push_back(&trace);
-        sim::Simulation simulation(plant, options_.load_scenario(plant), std::move(options));
+        Scenario scenario = options_.load_scenario(plant);
+        std::optional<Busy> busy(std::in_place, "Finding the links", plant);
+        sim::Simulation simulation(plant, std::move(scenario), std::move(options));
+        busy.reset();
         if (!traced_.empty()) trace.start(simulation);
         sim::run_with_progress(std::array{&simulation}, TrueTime{simulation.scenario().duration});
+        busy.emplace("Judging the run", plant);
         Report report = simulation.finish();
         if (options_.record && !traced_.empty()) trace.write(*options_.record / "relays.csv");
         return report;

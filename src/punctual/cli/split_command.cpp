@@ -2,6 +2,7 @@
 
 #include "punctual/cli/area_runs.hpp"
 #include "punctual/cli/command.hpp"
+#include "punctual/cli/progress_bar.hpp"
 #include "punctual/planner/borders.hpp"
 #include "punctual/planner/split.hpp"
 #include "punctual/plant/limits.hpp"
@@ -25,10 +26,12 @@ public:
     ExitStatus run() override {
         const Plant plant = plant_.load();
         check_copy_target(plant_.folder, out_);
+        std::optional<Busy> busy(std::in_place, "Splitting", plant);
         const planner::Split split = planner::split_plant(plant, areas_);
         std::vector<std::string> names;
         for (std::size_t area = 1; area <= split.areas; ++area) names.push_back(fmt::format("area-{}", area));
         const auto left_out = write_as_complex(plant_.folder, plant_.overrides, plant, names, split.area_of, out_);
+        busy.reset();
 
         print_areas();
         if (split.areas == 1 && !areas_) fmt::print("It is one area, since two would need six gateways.\n");

@@ -5,11 +5,12 @@
 #include <future>
 #include <mutex>
 #include <nlohmann/json.hpp>
-#include <thread>
 
 #include "punctual/cli/command.hpp"
+#include "punctual/cli/progress_bar.hpp"
 #include "punctual/cli/shared_options.hpp"
 #include "punctual/sim/cores.hpp"
+#include "punctual/sim/progress.hpp"
 #include "punctual/swarm/checked_run.hpp"
 
 namespace punctual::cli {
@@ -70,11 +71,13 @@ private:
         const std::scoped_lock lock(mutex_);
         for (const auto& [what, count] : outcome.tally) tally_[what] += count;
         for (const auto& [kind, found] : outcome.failures.kinds) failed_[std::to_string(seed)][kind] = found.first;
+        show_progress("Seeds", static_cast<double>(++done_) / static_cast<double>(count_));
         if (json_) return;
         if (seed_) fmt::print("{}\n", outcome.report.text);
         if (outcome.failures.kinds.empty()) return;
         const std::string linger = linger_s_ > 0 ? fmt::format(" --linger {}", linger_s_) : "";
         const std::string luck = luck_ > 0 ? fmt::format(" --luck {}", luck_) : "";
+        sim::wipe_progress_line();
         fmt::print("FAILED, replay with: punctual swarm --seed {}{}{}\n{}", seed, luck, linger,
                    outcome.failures.text());
         std::fflush(stdout);
@@ -82,6 +85,7 @@ private:
 
     std::uint64_t from_ = 1;
     std::uint64_t count_ = 100;
+    std::uint64_t done_ = 0;
     std::uint64_t jobs_ = sim::usable_cores();
     std::optional<std::uint64_t> seed_;
     std::uint64_t luck_ = 0;

@@ -3,19 +3,22 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <atomic>
+
 namespace punctual::sim {
 namespace {
 
 using Wall = std::chrono::steady_clock;
 
+const Wall::time_point program_began = Wall::now();
+
 bool has_terminal() { return isatty(STDERR_FILENO) != 0; }
 
 /// True if a line is due, which then counts as shown.
 bool take_progress_turn() {
-    static Wall::time_point due = Wall::now() + (has_terminal() ? 200ms : 2s);
-    if (Wall::now() < due) return false;
-    due = Wall::now() + (has_terminal() ? 200ms : 10s);
-    return true;
+    static std::atomic<Wall::time_point> next = program_began + (has_terminal() ? 200ms : 2s);
+    Wall::time_point due = next;
+    return Wall::now() >= due && next.compare_exchange_strong(due, Wall::now() + (has_terminal() ? 200ms : 10s));
 }
 
 /// The work goes on if its log can't be written.

@@ -8,7 +8,7 @@
 namespace punctual::sim {
 
 /// Says on standard error how far the program's work has come, and may be called at any rate. A terminal gets one line
-/// that changes. A log gets a line once the work has taken 2 s, and then one every 10 s.
+/// that changes. A log gets a line once the program has run for 2 s, and then one every 10 s.
 void show_progress_line(std::string_view text);
 /// Takes a terminal's line away.
 void wipe_progress_line();

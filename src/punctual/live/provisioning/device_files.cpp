@@ -1,5 +1,8 @@
 #include "punctual/live/provisioning/device_files.hpp"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <set>
 
@@ -9,6 +12,27 @@
 namespace punctual::live {
 
 namespace fs = std::filesystem;
+
+namespace {
+
+/// Syncing the whole disk waits for other programs' writes too, so it pays only for many files.
+constexpr std::size_t files_for_one_sync = 200;
+
+/// Replaces each of these files of one folder in one step, and durably.
+void write_together(const std::map<Path, std::string>& texts) {
+    if (texts.size() < files_for_one_sync) {
+        for (const auto& [file, text] : texts) net::write_private_file(file, text);
+        return;
+    }
+    const auto draft_of = [](const Path& file) { return Path(file) += ".draft"; };
+    for (const auto& [file, text] : texts) net::write_private_file(draft_of(file), text, net::Sync::no);
+    const Path& first = texts.begin()->first;
+    net::require_success(syncfs(net::open_file(draft_of(first), O_RDONLY).number()) == 0, first.native());
+    for (const auto& [file, text] : texts) fs::rename(draft_of(file), file);
+    net::sync_folder_of(first);
+}
+
+}  // namespace
 
 void write_device_files(const StateFolder& state, const Directory& directory, const Hardware& hardware,
                         const StateKeys& keys) {
@@ -24,6 +48,7 @@ void write_device_files(const StateFolder& state, const Directory& directory, co
         std::ranges::copy(revisions_of(directory.instruments, flow), std::back_inserter(own.revisions));
     }
     std::set<Path> stale{fs::directory_iterator(state.devices()), {}};
+    std::map<Path, std::string> changed;
     for (const DeviceEntry& device : directory.devices) {
         if (device.role == Role::gateway) continue;
         client::DeviceSetup setup{device, {}, hardware, {}, flows[device.address]};
@@ -32,10 +57,12 @@ void write_device_files(const StateFolder& state, const Directory& directory, co
         keys.give_to(setup, directory);
         const Path file = state.device(device.name);
         const std::string text = host::setup_text(setup);
-        if (stale.erase(file) == 0 || net::read_file(file) != text) net::write_private_file(file, text);
+        if (stale.erase(file) == 0 || net::read_file(file) != text) changed[file] = text;
     }
+    write_together(changed);
     for (const Path& file : stale) {
-        if (file.extension() == ".device" && fs::remove(file)) net::sync_folder_of(file);
+        if ((file.extension() == ".device" || file.extension() == ".draft") && fs::remove(file))
+            net::sync_folder_of(file);
     }
 }
 
