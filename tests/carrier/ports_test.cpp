@@ -34,7 +34,7 @@ struct CarrierPortsTest : testing::Test {
 
     /// The first gateway computes for this long, and then notes the time in `ended`.
     void compute(Duration charge) {
-        host(first).compute([charge] { return charge; },
+        host(first).compute([charge](const JobProgress& /*progress*/) { return charge; },
                             [this](Instant /*now*/) { ended.push_back(simulation->now().time_since_epoch()); });
     }
 
