@@ -22,7 +22,9 @@ File::File(int descriptor, std::filesystem::path path) : path_(std::move(path)),
 }
 
 File File::temporary() {
-    std::string name = std::filesystem::temp_directory_path() / "punctual-rows-XXXXXX";
+    std::error_code error;
+    std::string name = std::filesystem::temp_directory_path(error) / "punctual-rows-XXXXXX";
+    if (error) throw std::system_error(error, "cannot use the folder for temporary files, which TMPDIR may name");
     const int descriptor = ::mkostemp(name.data(), O_CLOEXEC);
     return {descriptor, name};
 }
