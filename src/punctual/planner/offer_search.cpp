@@ -186,7 +186,12 @@ Offers find_slower_rates(const Plant& plant, const std::optional<Scenario>& scen
                          const PlanOptions& options) {
     OfferSearch search(plant, scenario, trials, options);
     const auto slower = [&](std::size_t flow, const Trial& trial, std::string_view cause) {
-        return rates_to_try(plant.directory.flows[flow].spec, cause, fastest_pace(plant, trial.scenario, flow));
+        std::vector<Terms> rates =
+            rates_to_try(plant.directory.flows[flow].spec, cause, fastest_pace(plant, trial.scenario, flow));
+        // A budget is reckoned from the declared pace, and needs no messages.
+        if (cause != "budget_spent")
+            std::erase_if(rates, [&](const Terms& terms) { return terms.min_period > longest_period_to_try(trial); });
+        return rates;
     };
     const Choices own_rates = [&](std::size_t flow, const Trial* failed) {
         return failed != nullptr ? slower(flow, *failed, cause_for_rates(*failed, flow)) : std::vector<Terms>();

@@ -99,6 +99,11 @@ std::vector<Terms> rates_to_try(const FlowSpec& flow, std::string_view cause, Du
             every(longer_period(10 * pace)), every(longer_period(20 * pace))};
 }
 
+Duration longest_period_to_try(const Trial& trial) {
+    constexpr int least_messages = 5;
+    return (trial.scenario.score_until - trial.scenario.score_from) / least_messages;
+}
+
 Scenario at_offered_rates(Scenario scenario, const Plant& plant, const Plant& offered) {
     std::vector<Event> slower;
     for (Event& event : scenario.events) {
@@ -151,7 +156,9 @@ Offers confirm_offers(const Plant& plant, const std::vector<Trial>& before, std:
             if (!offers.terms[i] || std::ranges::all_of(offers.trials, admits)) continue;
             // At its own pace again, it would take the room that the others' offers need.
             std::optional<Duration>& pace = offers.terms[i]->min_period;
-            pace&& round + 1 < most_rounds ? void(pace = longer_period(2 * *pace)) : offers.terms[i].reset();
+            if (pace) pace = longer_period(2 * *pace);
+            if (!pace || round + 1 == most_rounds || *pace > longest_period_to_try(before.back()))
+                offers.terms[i].reset();
             ++offers.in_vain;
         }
     }

@@ -36,6 +36,10 @@ std::vector<Terms> terms_to_try(const FlowSpec& flow, std::string_view cause, st
 /// period at which it was tried.
 std::vector<Terms> rates_to_try(const FlowSpec& flow, std::string_view cause, Duration pace);
 
+/// A flow that sends only a few messages while it is watched would be admitted for want of evidence. So no rate is
+/// offered against load at a longer period than this.
+Duration longest_period_to_try(const Trial& trial);
+
 /// The least watchdog that a valve may have on these terms, if its row sets a shorter one.
 std::optional<Duration> longer_watchdog(const Plant& plant, std::size_t flow, const Terms& terms);
 
