@@ -62,7 +62,7 @@ TEST_F(JobThreadTest, BeginsNoJobWhileItIsHeld) {
 }
 
 TEST_F(JobThreadTest, PassesOnWhatAJobThrows) {
-    jobs.start([]() -> Duration { throw std::logic_error("a broken invariant"); });
+    jobs.start([](const JobProgress& /*progress*/) -> Duration { throw std::logic_error("a broken invariant"); });
     EXPECT_THROW(loop.run_until([] { return false; }, patience), std::logic_error);
     EXPECT_EQ(done, 0);
 }
