@@ -54,9 +54,17 @@ A model that had not written this followed three live areas from the manual, thr
 The live test that compares an export with each flow's own query failed on 12 of 96 runs on a loaded machine. Two gateways had dated one fail-safe action 3 ms apart, both truly. The scan gave the earlier copy, and the query the one that it met first.
 Now the query gives the earlier one too, and the unchanged test failed on 0 of 144.
 
+## Fail-safe actions in the cursor
+
+A valve reports a fail-safe action until that is confirmed. The copies may be far apart, after a step of the clocks, or the first may have gone with its disk. A scan remembered each valve's last 256 but a cursor did not, so a follower that resumed in between printed the action twice. Each case arose once in 27 swarm trials.
+`UnconfirmedFailSafe` builds the first: a valve that is deaf for 30 s, and a step of an hour. Before the fix it repeated the action for each of four steps back, and one of four forward. Withholding only the frames with messages did not show it.
+
+The cursor now has each valve's latest run of ids, which are consecutive within a start. That costs about 40 digits for each valve that has failed safe while it was followed, so up to 7 kB on Marrowind.
+Letting entries age out would bound that, but leave the fault for a valve that is cut off for longer. Asking history for earlier copies can't find one whose disk is gone.
+
 ## Limits
 
-- A valve reports a fail-safe action until that is confirmed. The copies may be far apart, after a step of the clocks, or the first may have gone with its disk. A scan remembers each valve's last 256, but a cursor does not, so a follower that resumes in between prints the action twice. Each case arose once in 27 swarm trials, whose test allows for it.
+- A cursor has only the run of fail-safe ids that each valve's last given action is in. A copy from an earlier start of the valve that is stored late, after a resumption and a step of the clocks, would come again.
 - The third fault remains for a batch whose rows straddle the cursor's time, if every gateway with a copy is away at the resumption and the follower dies again before one returns. For acknowledged rows that takes two gateways, and the follower then warns.
 - Copies that are dated over 5 s apart without a noted step or difference of the clocks are both printed.
 - A follower that resumes may print a controller's silence for a flow that was already marked, as an export with `--from` does.

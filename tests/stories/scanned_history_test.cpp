@@ -142,13 +142,7 @@ std::optional<std::size_t> check_scans(sim::Simulation& simulation, bool keeps_a
         EXPECT_THAT(without(names_of(exported.rows), right), IsEmpty()) << "the export has these too";
         if (wanted.kind == RowKind::arrival) continue;
 
-        std::vector<HistoryRow> given = (wanted.kind ? of_status : of_messages).followed;
-        // The manual's one exception.
-        std::set<std::pair<FlowId, Serial>> actions;
-        std::erase_if(given, [&](const HistoryRow& row) {
-            return !keeps_all_disks && row.kind == RowKind::fail_safe && !actions.emplace(row.flow, row.serial).second;
-        });
-        const RowNames followed = names_of(given);
+        const RowNames followed = names_of((wanted.kind ? of_status : of_messages).followed);
         EXPECT_THAT(without(right, followed), IsEmpty()) << "the follower lacks these";
         EXPECT_TRUE(std::ranges::adjacent_find(followed) == followed.end())
             << *std::ranges::adjacent_find(followed) << " was repeated";
@@ -212,6 +206,36 @@ TEST_F(ScannedHistory, SaysSoWhenTwoGatewaysAreOff) {
     EXPECT_EQ(reader.export_all({}).incomplete, "");
     run_until(65s);
     EXPECT_THAT(reader.export_all({}).incomplete, testing::HasSubstr("answer"));
+}
+
+/// The valve hears nothing from 30 to 60 s, so it fails safe, and reports that again and again.
+class UnconfirmedFailSafe : public Story {
+protected:
+    bool on_frame(TrueTime now, RadioPlace place, Reception& /*reception*/) override {
+        return place.device != deaf || now < TrueTime{30s} || now > TrueTime{60s};
+    }
+
+    std::size_t deaf = 0;
+};
+
+TEST_F(UnconfirmedFailSafe, IsFollowedOnceThoughTheClocksStepAndTheFollowerResumes) {
+    two_gateways();
+    gateway(0, 0);
+    const FlowId valve = flow(1, 0, command);
+    deaf = device_of(valve);
+    happens(36s, 100s, event::ClockStep{{0, 1, 2}, -1h});
+    Historian follower(begin(150s), "follower");
+    for (Duration until = 20s; until <= 100s; until += 1s) {
+        follower.follow_anew(RowKind::fail_safe);
+        run_until(until);
+    }
+    run_until(110s);
+    RowNames followed;
+    add_names(follower.followed, followed);
+    RowNames right;
+    add_names(follower.ask_each_flow({.kind = RowKind::fail_safe}).rows, right);
+    EXPECT_FALSE(right.empty());
+    EXPECT_EQ(followed, right);
 }
 
 class ScannedSwarm : public testing::TestWithParam<std::uint64_t> {};

@@ -17,11 +17,9 @@ struct StoredCursors {
     struct Area {
         std::string name;
         HistoryCursor cursor;
-        static auto fields(auto& self) {
-            return std::tie(self.name, self.cursor.from, self.cursor.until, self.cursor.batches, self.cursor.ahead);
-        }
+        static auto fields(auto& self) { return std::tie(self.name, self.cursor); }
     };
-    std::uint8_t version = 1;
+    std::uint8_t version = 2;
     std::vector<Area> areas;
     static auto fields(auto& self) { return std::tie(self.version, self.areas); }
 };

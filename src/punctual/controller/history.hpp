@@ -37,12 +37,25 @@ struct History {
 /// How far a scan that follows has come: it has given out those batches' rows from before `until`.
 /// It holds for any gateway and any client of the plant, whatever has been restarted since.
 struct HistoryCursor {
+    /// The ids of a valve's latest fail-safe actions that were given out. The valve reports one until that is
+    /// confirmed, and nothing shows how far apart the copies are dated.
+    struct FailSafes {
+        FlowId valve{};
+        NumberSet::Run ids;
+        static auto fields(auto& self) { return std::tie(self.valve, self.ids); }
+    };
+
     UtcTime from = UtcTime::min();  ///< The scan's own.
     UtcTime until = UtcTime::min();
     Holdings batches;
     Holdings
         ahead;  ///< Those of them that it has given out whole, since the gateways' clocks have gone back behind them.
+    std::vector<FailSafes> fail_safes;
 
+    /// Users store these.
+    static auto fields(auto& self) {
+        return std::tie(self.from, self.until, self.batches, self.ahead, self.fail_safes);
+    }
     [[nodiscard]] bool has_passed(const BatchId& batch, UtcTime row) const {
         return (row < until && batches.contains(batch)) || ahead.contains(batch);
     }

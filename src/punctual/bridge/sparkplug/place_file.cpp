@@ -22,10 +22,7 @@ struct StoredPlace {
     std::uint8_t next_session = 0;
     HistoryCursor cursor;
     std::vector<Series> beyond;
-    static auto fields(auto& self) {
-        return std::tie(self.next_session, self.cursor.from, self.cursor.until, self.cursor.batches, self.cursor.ahead,
-                        self.beyond);
-    }
+    static auto fields(auto& self) { return std::tie(self.next_session, self.cursor, self.beyond); }
 };
 
 std::string text_of_place(const Place& place) {

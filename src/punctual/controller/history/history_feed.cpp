@@ -30,6 +30,10 @@ HistoryFeed::HistoryFeed(GatewayLinks& gateways, const Directory& directory, std
       until_(wire::within_range(resumed_.until)),
       fetch_(gateways, directory, first_request(++last_scan_id)) {
     move_to(until_);
+    for (const auto& [valve, ids] : resumed_.fail_safes) {
+        given_fail_safes_[valve].ids.add(ids);
+        given_fail_safes_[valve].latest = ids;
+    }
 }
 
 wire::ScanRequest HistoryFeed::request_for_kinds() const {
@@ -171,16 +175,16 @@ HistoryCursor HistoryFeed::cursor() const {
     Holdings aside;
     for (const Aside& batch : aside_) aside.add(batch.id);
     cursor.batches.remove(aside);
+    for (const auto& [valve, given] : given_fail_safes_) cursor.fail_safes.push_back({valve, given.latest});
     return cursor;
 }
 
 bool HistoryFeed::is_repeated_fail_safe(const HistoryRow& row) {
-    constexpr std::size_t remembered = 256;
     if (row.kind != RowKind::fail_safe) return false;
-    std::deque<Serial>& given = given_fail_safes_[row.flow];
-    if (std::ranges::count(given, row.serial) > 0) return true;
-    if (given.size() == remembered) given.pop_front();
-    given.push_back(row.serial);
+    auto& [ids, latest] = given_fail_safes_[row.flow];
+    if (ids.contains(row.serial)) return true;
+    ids.add(row.serial);
+    latest = *std::ranges::upper_bound(ids.runs(), row.serial, {}, &NumberSet::Run::to);
     return false;
 }
 

@@ -33,6 +33,12 @@ private:
         bool is_ahead = false;              ///< It is dated well after the present, which is not waited for.
     };
 
+    /// Each start of a valve has a run of ids.
+    struct GivenFailSafes {
+        NumberSet ids;
+        NumberSet::Run latest;
+    };
+
     [[nodiscard]] wire::ScanRequest request_for_kinds() const;
     [[nodiscard]] wire::ScanRequest first_request(std::uint64_t id) const;
     void take_in(Instant now, const wire::Batch& batch, UtcTime listed_at);
@@ -41,7 +47,6 @@ private:
     void start_late_rows(Instant now);
     [[nodiscard]] bool is_passed(const Aside& batch) const { return batch.is_ahead || batch.wait_until < until_; }
     [[nodiscard]] HistoryCursor cursor() const;
-    /// A valve reports an action until that is confirmed, and nothing shows how far apart the copies are dated.
     bool is_repeated_fail_safe(const HistoryRow& row);
     void hand_over(HistoryPage page);
 
@@ -58,7 +63,7 @@ private:
     UnbegunBatches unbegun_;
     std::vector<Aside> aside_;
     std::optional<LateRows> late_;
-    std::map<FlowId, std::deque<Serial>> given_fail_safes_;  ///< Each valve's last few.
+    std::map<FlowId, GivenFailSafes> given_fail_safes_;
     std::string doubt_;
     bool has_ended_ = false;
     std::vector<std::function<void()>> calls_;
