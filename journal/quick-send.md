@@ -38,6 +38,11 @@ Two plants of `punctual init` ran side by side, one of each build, and each got 
 
 `--take-over` still listens for 250 ms first. A valve whose controller froze, or that still runs and has closed it, costs the 600 ms as before.
 
+## The trial
+
+A model that had not written them tried the quick `send`, `--hold`, `watch --metrics` and `punctual.Device` from the manual. `send` never took a valve from a running loop, three times just after all gateways were killed. A hold rode out a gateway's kill and a freeze with no fail-safe action.
+It found four unclear messages, since mended. The worst was a hold whose credential was revoked, which blamed the route and went on trying. With no controller at all, a valve's cause is still `other_controller`.
+
 ## Holding
 
 `send --hold` is the same client with a timer. It does not take back a valve that it has lost, since whoever ousted it meant to. It ends with `finish`, and so commands on until a waiting controller has the valve.

@@ -29,11 +29,11 @@ class PythonDevices(ServingTest):
             "PT-2.PV,PT-2,up,200,500,0.9,,,\n"
             "PV-1.OUT,PV-1,down,250,500,0.9,,,5\n")
         self.run_plant("--without", "PT-1", "PV-1")
-        self.assertRaisesRegex(RuntimeError, "none.device", punctual.Device, self.state / "devices/none.device")
+        self.assertRaisesRegex(RuntimeError, "none.device", punctual.Device, "none.device")
         sensor = self.enterContext(punctual.Device(self.state / "devices/PT-1.device"))
         valve = self.enterContext(punctual.Device(self.state / "devices/PV-1.device"))
         self.assertEqual([(flow.name, flow.period) for flow in sensor.flows], [("PT-1.PV", 0.2)])
-        self.assertRaisesRegex(ValueError, "PT-2.PV", sensor.send, "PT-2.PV", 1)
+        self.assertRaisesRegex(ValueError, "PT-1 has no flow", sensor.send, "PT-2.PV", 1)
         self.assertRaises(ValueError, sensor.send, "PT-1.PV", 1)
         self.assertRaisesRegex(ValueError, "carries commands", valve.send, "PV-1.OUT", 1)
 

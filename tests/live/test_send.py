@@ -134,3 +134,11 @@ class Send(ServingTest):
         (self.plant / "flows.csv").write_text(FLOWS.replace(",q\n", ",q,max\n").replace("250,500,0.9", "250,500,0.9,2"))
         self.punctual("apply", self.plant)
         self.assertEqual(second.wait(60), 1)
+
+    def test_a_hold_ends_when_its_credential_is_revoked(self) -> None:
+        self.run_plant()
+        access = self.punctual("credential", "shift", "--command").splitlines()[0]
+        hold = self.start("send", "--access", access, "PV-1.OUT", "2", "--hold", "--wait", "60")
+        eventually(self.receipts)
+        self.punctual("credential", "shift", "--revoke")
+        self.assertEqual(hold.wait(60), 1)

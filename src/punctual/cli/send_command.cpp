@@ -129,6 +129,7 @@ private:
             try {
                 const Payload payload = payload_for(plant, words[0], std::span(words).subspan(1));
                 if (plant.flow(words[0]) != flow) throw BadInput("it was removed meanwhile");
+                if (!plant.refusal().empty()) throw BadInput(plant.why_unanswered());
                 if (!was_ousted_ && plant.status(flow).in_charge) plant.send(flow, payload);
                 next.set_after(plant.spec(words[0]).period);
             } catch (const BadInput& error) {
@@ -197,7 +198,7 @@ private:
         }
         fmt::print("{}: {}: {}\n", flow, name(result.outcome), result.why);
         if (status.state != FlowState::admitted) fmt::print("The flow was {}. {}\n", name(status.state), status.reason);
-        if (status.cause == Cause::other_controller)
+        if (status.cause == Cause::other_controller || (!status.in_charge && status.commands_per_second))
             fmt::print("--take-over would take the valve, with a credential that has that right.\n");
     }
 

@@ -21,9 +21,9 @@ namespace {
 class DeviceThread final : private DeviceListener {
 public:
     explicit DeviceThread(const std::string& file) {
+        const client::DeviceSetup setup = client::read_device_setup(file);
         const client::Access access = client::read_access(std::filesystem::absolute(file).parent_path());
         device_.emplace(loop_, file, client::air_connector(loop_, access), static_cast<DeviceListener&>(*this));
-        const client::DeviceSetup& setup = device_->setup();
         lists_ = {
             .devices = {setup.device}, .flows = setup.flows, .ranges = setup.ranges, .instruments = setup.instruments};
         for (const FlowEntry& flow : lists_.flows) device_->open(flow.spec.id);
@@ -92,8 +92,9 @@ private:
     }
     FlowId flow_going(Direction direction, const std::string& name) {
         require_running();
-        const FlowSpec& spec = client::flow_named(lists_, name).spec;
-        if (spec.direction == direction) return spec.id;
+        const FlowEntry* flow = client::find_flow_named(lists_, name);
+        if (flow == nullptr) throw std::invalid_argument(lists_.devices[0].name + " has no flow " + shown(name));
+        if (flow->spec.direction == direction) return flow->spec.id;
         throw std::invalid_argument(shown(name) +
                                     (direction == Direction::up ? " carries commands" : " carries readings"));
     }
