@@ -32,6 +32,7 @@ public:
 
     void on_transmit(TrueTime now, RadioPlace place, const Transmission& transmission) override;
     void on_hop(TrueTime now, RadioPlace place, Address to, const mesh::Message& message) override;
+    [[nodiscard]] bool wants_hops(TrueTime now) const override { return scored_.holds(now); }
     void on_transmit_done(TrueTime now, RadioPlace place, TransmitResult& result) override;
     bool on_frame(TrueTime now, RadioPlace place, Reception& reception) override;
 

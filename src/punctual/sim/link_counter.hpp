@@ -15,6 +15,7 @@ public:
     LinkCounter(const Plant& plant, const Scenario& scenario)
         : scored_(scored_span(scenario)), addressees_(plant.directory), senders_(plant.directory.devices.size()) {}
 
+    [[nodiscard]] bool wants_hops(TrueTime /*now*/) const override { return false; }
     void on_transmit(TrueTime now, RadioPlace place, const Transmission& transmission) override {
         const Frame& frame = transmission.frame;
         if (!scored_.holds(now) || frame.destination == broadcast) return;

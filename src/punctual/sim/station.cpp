@@ -21,7 +21,8 @@ public:
     void load_key(const Key& key) override { radio_.load_key(key); }
     void transmit(const Transmission& transmission) override {
         for (Tap* tap : world_.options.taps) tap->on_transmit(world_.agenda.now(), place_, transmission);
-        tell_hops(transmission.frame);
+        const auto wants_hops = [&](const Tap* tap) { return tap->wants_hops(world_.agenda.now()); };
+        if (std::ranges::any_of(world_.options.taps, wants_hops)) tell_hops(transmission.frame);
         radio_.transmit(transmission);
     }
     void cancel() override { radio_.cancel(); }

@@ -17,6 +17,8 @@ public:
     virtual void on_transmit(TrueTime /*now*/, RadioPlace /*place*/, const Transmission& /*transmission*/) {}
     /// After that, for each message in the frame: one try of its hop to that node.
     virtual void on_hop(TrueTime /*now*/, RadioPlace /*place*/, Address /*to*/, const mesh::Message& /*message*/) {}
+    /// Finding the hops means decoding each frame, which is skipped while no tap wants them.
+    [[nodiscard]] virtual bool wants_hops(TrueTime /*now*/) const { return true; }
     virtual void on_transmit_done(TrueTime /*now*/, RadioPlace /*place*/, TransmitResult& /*result*/) {}
     /// False keeps the frame from the host.
     virtual bool on_frame(TrueTime /*now*/, RadioPlace /*place*/, Reception& /*reception*/) { return true; }
