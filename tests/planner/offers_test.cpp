@@ -76,6 +76,26 @@ TEST_F(Confirming, AFlowThatMakesWayForMoreOfItsPriorityIsNamed) {
     EXPECT_THAT(details_text(plant, plan), HasSubstr("no longer admitted: " + plant.directory.flows[1].name));
 }
 
+TEST_F(Confirming, ALargePlantGetsOneRoundAndNoOffersIfManyFailInIt) {
+    plant.directory.flows.resize(1000, plant.directory.flows.back());
+    const auto without_the_first = [](std::size_t flows) {
+        std::vector admitted(1000, true);
+        std::fill_n(admitted.begin(), flows, false);
+        return std::vector{trial(admitted)};
+    };
+    std::vector<std::optional<Terms>> asked(20, weaker);
+    asked.resize(1000);
+    for (const auto& [in_vain, offered] : {std::pair{5, 15}, {6, 0}}) {
+        int rounds = 0;
+        const Offers offers = confirm_offers(plant, without_the_first(20), asked, [&, failing = in_vain](const Plant&) {
+            ++rounds;
+            return without_the_first(failing);
+        });
+        EXPECT_EQ(rounds, 1);
+        EXPECT_EQ(std::ranges::count(offers.terms, weaker), offered);
+    }
+}
+
 TEST(Offers, TheTermsSuitTheCause) {
     EXPECT_EQ(terms_to_try({.deadline = 1s, .q = 0.999}, "budget_spent", {}).front(), (Terms{1s, 0.99}));
     EXPECT_EQ(rates_to_try({.deadline = 1s, .q = 0.9}, "shed", 50ms).front(), (Terms{1s, 0.9, 100ms}));

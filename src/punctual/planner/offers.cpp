@@ -9,8 +9,13 @@
 namespace punctual::planner {
 namespace {
 
-// Each round costs as much as the plan's own runs. On a large plant some flow falls by chance in every one.
+// Each round costs as much as the plan's own runs.
 constexpr int most_rounds = 3;
+/// In a plant of so many flows, some fall by chance in every run. A round that only leaves offers out then shows no
+/// more than the last did.
+constexpr std::size_t flows_for_chance = 1000;
+/// If more of a large plant's offers fail in their last round, the others may have held by luck.
+constexpr double most_in_vain = 0.25;
 
 /// Up to a figure that an engineer would write. No message lives beyond `longest_life`, so more gains nothing.
 Duration longer_deadline(const FlowSpec& flow, Duration least) {
@@ -151,6 +156,8 @@ Offers confirm_offers(const Plant& plant, const std::vector<Trial>& before, std:
     for (int round = 0; round < most_rounds && any_left() && (round == 0 || offers.in_vain > 0); ++round) {
         offers.trials = run(with_terms(plant, offers.terms));
         offers.in_vain = 0;
+        const auto asked = static_cast<double>(std::ranges::count_if(offers.terms, &std::optional<Terms>::has_value));
+        bool asks_anew = false;
         for (std::size_t i = 0; i < offers.terms.size(); ++i) {
             const auto admits = [&](const Trial& trial) { return trial.admitted[i]; };
             if (!offers.terms[i] || std::ranges::all_of(offers.trials, admits)) continue;
@@ -160,7 +167,11 @@ Offers confirm_offers(const Plant& plant, const std::vector<Trial>& before, std:
             if (!pace || round + 1 == most_rounds || *pace > longest_period_to_try(before.back()))
                 offers.terms[i].reset();
             ++offers.in_vain;
+            asks_anew |= offers.terms[i].has_value();
         }
+        if (asks_anew || offers.terms.size() < flows_for_chance || round + 1 == most_rounds) continue;
+        if (static_cast<double>(offers.in_vain) > most_in_vain * asked) std::ranges::fill(offers.terms, std::nullopt);
+        break;
     }
     if (!any_left()) return {std::move(offers.terms)};
     for (std::size_t i = 0; i < before.size(); ++i)
