@@ -46,6 +46,9 @@ protected:
         tell(at, node, {.purpose = DeviceReport::Purpose::news, .losses = {{neighbour, true}}});
     }
     void mend(Duration at, Address node) { tell(at, node, {.purpose = DeviceReport::Purpose::news}); }
+    void hear(Duration at, std::initializer_list<Address> devices) {
+        for (const Address device : devices) view.health.on_message(Instant{at}, device);
+    }
     [[nodiscard]] Step step(Duration at, Duration patched_at = 0s) const {
         return next_step(Instant{at}, view, region, Instant{patched_at});
     }
@@ -112,6 +115,44 @@ TEST_F(NextStep, TakesARelayForDeadOnlyUntilItReports) {
     EXPECT_EQ(view.dead_since(relay), Instant{21s});
     tell(22s, relay, {});
     EXPECT_EQ(view.dead_since(relay), never);
+}
+
+TEST_F(NextStep, TakesARelayForDeadOnceAChildHasLostItAndItsHeartbeatIsMissing) {
+    plan(100);
+    hear(19s, {relay});
+    EXPECT_EQ(view.dead_since(relay), never);
+    lose(20s, child, relay);
+    EXPECT_EQ(step(20s), Step());
+    EXPECT_TRUE(step(21s).patch);
+    lose(21s, sibling, relay);
+    hear(22s, {relay});
+    EXPECT_GT(view.dead_since(relay), Instant{23s});
+}
+
+TEST_F(NextStep, IsAPatchHoweverManyRelaysDieTogether) {
+    plan(100);
+    for (std::uint16_t device = 10; device < 20; ++device) {
+        hear(18s, {static_cast<Address>(device + 10)});
+        lose(20s, Address{device}, static_cast<Address>(device + 10));
+    }
+    hear(18s, {relay});
+    lose(20s, child, relay);
+    EXPECT_TRUE(step(20s).patch);
+}
+
+TEST_F(NextStep, WhileAirIsShortLeavesADeadRelaysChildrenToRescueLinksThatWork) {
+    plan(100);
+    view.loads[gateway].is_busy = true;
+    hear(18s, {relay});
+    lose(20s, child, relay);
+    hear(29s, {child, sibling, Address{4}});
+    EXPECT_EQ(step(30s), Step());
+    hear(31s, {child, sibling});
+    EXPECT_TRUE(step(32s).patch);
+    hear(33s, {child, sibling, Address{4}});
+    EXPECT_EQ(step(33s), Step());
+    view.loads[gateway].is_busy = false;
+    EXPECT_TRUE(step(33s).patch);
 }
 
 TEST_F(NextStep, HoldsALinkOutForLongerAfterEachRelapse) {

@@ -59,6 +59,7 @@ public:
     void set_wired_time(const WiredTime& time) override { data().set_wired_time(time); }
     void set_grant(const Grant& /*grant*/) override {}
     void carry(Instant /*now*/, const Grant& grant) override { grants_.push_back(grant); }
+    void on_sign_of_life(Address device) override { coordinator_.on_sign_of_life(device); }
     [[nodiscard]] bool idle() const override { return data().queued() == 0; }
     void report_ways_down(Instant now) override {
         data().report_ways_down(now, coordinator_.may_be_deaf(now));

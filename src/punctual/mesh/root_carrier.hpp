@@ -83,6 +83,8 @@ public:
     /// Takes a grant to the device from which a message of its flow has just come, which may not be listed. It should
     /// be there within a second. It may be lost, since the root repeats it until the device has confirmed it.
     virtual void carry(Instant now, const Grant& grant) = 0;
+    /// A genuine message of the device has just come.
+    virtual void on_sign_of_life(Address /*device*/) {}
     /// Whether it holds no command.
     [[nodiscard]] virtual bool idle() const = 0;
     virtual void begin_parting(Instant now) = 0;

@@ -73,7 +73,7 @@ std::vector<Opening> openings_of(const PlantView& view, const Part* part, Addres
 
 }  // namespace
 
-void plan_notice(const PlantView& view, const Change& change, std::vector<Part>& parts) {
+void plan_notice(Instant now, const PlantView& view, const Change& change, std::vector<Part>& parts) {
     std::map<Address, std::optional<Address>> old_parents;
     std::map<Address, const Part*> old_parts;
     for (const Region& region : view.deployment.layout().standing()) {
@@ -81,7 +81,7 @@ void plan_notice(const PlantView& view, const Change& change, std::vector<Part>&
             const Part* part = old_parts[device] = view.deployment.find(region.planned, device);
             const Address parent = part != nullptr ? part->parent.value_or(broadcast) : broadcast;
             const bool lives = view.is_ready(parent) || std::ranges::binary_search(view.lists.devices, parent);
-            if (lives && parent != change.absent) old_parents[device] = parent;
+            if (lives && parent != change.absent && !view.is_parted(now, device, parent)) old_parents[device] = parent;
         }
     }
     std::map<Address, Part*> own;
@@ -147,7 +147,7 @@ Changeover::Progress Changeover::progress_of(Instant now, const Change& change) 
 
 bool Changeover::would_overload(const Change& standby) const {
     const auto load_of = [&](Address gateway) {
-        return view_.load_percent.contains(gateway) ? view_.load_percent.at(gateway) : 0;
+        return view_.loads.contains(gateway) ? view_.loads.at(gateway).percent : 0;
     };
     std::size_t load = load_of(standby.absent.value());
     std::size_t radios = 0;
@@ -174,6 +174,10 @@ bool Changeover::is_due(Instant now, const Change& change, const Progress& progr
         };
         std::size_t served = 0;
         for (const Region& region : change.regions) served += std::ranges::count_if(region.members.devices, is_served);
+        // The switch costs the devices that are served several seconds, so a standby plan must gain at least half of
+        // the others.
+        if (change.absent)
+            return 2 * progress.carried >= served + progress.devices || has_stalled(patience_with_a_crowd);
         const bool may_risk_it =
             progress.devices <= small_plant && (change.is_urgent || 2 * progress.carried >= served);
         return progress.carried >= served || has_stalled(may_risk_it ? patience_with_many : patience_with_a_crowd);

@@ -9,7 +9,7 @@ namespace punctual::mesh {
 
 /// A notice goes down the links of the plan before. This adds ways to the orphans, which those don't reach, to the
 /// change's parts.
-void plan_notice(const PlantView& view, const Change& change, std::vector<Part>& parts);
+void plan_notice(Instant now, const PlantView& view, const Change& change, std::vector<Part>& parts);
 
 /// Decides when a change of plans that is wanted has reached enough of its devices, and gives it a start.
 class Changeover {

@@ -16,6 +16,8 @@ namespace {
 
 constexpr Duration review_gap = 50ms;
 constexpr Duration status_gap = review_gap;
+/// A relay's death is known this much later at most.
+constexpr Duration signs_of_life_gap = 2 * review_gap;
 /// Each 50 ms more costs a dead gateway's flows as much. Less would take a host that stalls for dead.
 constexpr Duration longest_peer_silence = 4 * status_gap;
 /// A peer that has stopped in order may be away for the whole silence, and has this long to link again.
@@ -203,6 +205,7 @@ void Coordinator::learn(Instant now, const Knowledge& knowledge) {
         view_.survey.add(report, true);
         acting_->dispatcher.on_correction(now, report);
     }
+    for (const Address device : knowledge.heard) view_.health.on_message(now, device);
     for (const NodeLog& other : knowledge.logs) log_.merge(other);
     for (const Holding& holding : knowledge.holdings) merge(holding);
     if (knowledge.plans.layout.version == 0) return;
@@ -416,7 +419,8 @@ void Coordinator::on_message(Instant now, Address gateway, between_gateways::Mes
         if (status->epoch != peer->second.status.epoch) peer->second.has_our_knowledge = false;
         if (std::exchange(peer->second.status, *status) != *status) review_at_ = now;
         peer->second.heard_at = now;
-        view_.load_percent[gateway] = status->load_percent;
+        // One that is just back has no load yet, which would start the standby plan that its load has held back.
+        if (status->ready) view_.loads[gateway] = status->load;
         if (is_with_us(now, peer->second)) acting_->flaps.merge(status->flaps);
         const std::optional<PlannedGateway>& ready = status->ready;
         if (is_with_us(now, peer->second) && ready && ready->address == gateway && ready->radios > 0)
@@ -519,7 +523,8 @@ void Coordinator::tell_status(Instant now) {
     if (acting_ && group_ && serving_ && !handing_over_ && !deafness_.is_deaf(now) &&
         (acting_->surveyed || is_planned_for()))
         own.ready = {view_.self, *group_, static_cast<std::uint8_t>(radios_)};
-    own.load_percent = view_.load_percent[view_.self] = static_cast<std::uint16_t>(std::min(100 * load_.at(now), 1e4));
+    own.load = view_.loads[view_.self] = {static_cast<std::uint16_t>(std::min(100 * load_.at(now), 1e4)),
+                                          acting_ && acting_->courier.is_busy(now)};
     if (own.ready) ready_at_[view_.self] = {*own.ready, now};
     for (auto& [address, peer] : peers_) {
         if (std::exchange(peer.told, own) != own || now >= peer.told_at + status_gap) {
@@ -545,6 +550,17 @@ void Coordinator::report_own_news(Instant now) {
     const Report report{view_.self, view_.time.mapping.to_network(now), encode_contents(*own, view_.hardware)};
     send_to_all(report);
     learn(now, report);
+}
+
+void Coordinator::share_signs_of_life(Instant now) {
+    if (heard_.empty() || now < heard_shared_at_ + signs_of_life_gap) return;
+    heard_shared_at_ = now;
+    Knowledge news{.heard = std::exchange(heard_, {})};
+    if (!acting_) return;
+    std::ranges::sort(news.heard);
+    news.heard.erase(std::unique(news.heard.begin(), news.heard.end()), news.heard.end());
+    send_to_all(news);
+    learn(now, news);
 }
 
 void Coordinator::check_survey(Instant now) {
@@ -590,6 +606,7 @@ void Coordinator::run(Instant now) {
     }
     tell_status(now);
     if (acting_) report_own_news(now);
+    share_signs_of_life(now);
     check_survey(now);
     if (!acting_ || now < acting_->since + time_to_learn) return;
     const bool knows_all = std::ranges::all_of(

@@ -29,11 +29,10 @@ struct Status {
     bool hears_devices = false;              ///< Likewise.
     bool parting = false;                    ///< It is about to stop in order.
     std::vector<FlapDamping::Record> flaps;
-    std::uint16_t load_percent = 0;  ///< As in `PlantView`.
+    GatewayLoad load;
 
     static auto fields(auto& self) {
-        return std::tie(self.epoch, self.ready, self.unheard, self.hears_devices, self.parting, self.flaps,
-                        self.load_percent);
+        return std::tie(self.epoch, self.ready, self.unheard, self.hears_devices, self.parting, self.flaps, self.load);
     }
     bool operator==(const Status& other) const {
         return epoch == other.epoch && ready == other.ready && parting == other.parting;
@@ -49,10 +48,11 @@ struct Knowledge {
     bool is_last = false;  ///< The sender has now told all that it knows.
     std::vector<NodeLog> logs;
     std::vector<RadioReport> corrections;  ///< From a `SurveyCheck`.
+    std::vector<Address> heard;            ///< Devices whose messages the sender has just taken.
 
     static auto fields(auto& self) {
-        return std::tie(self.survey, self.holdings, self.plans, self.is_news, self.is_last, self.logs,
-                        self.corrections);
+        return std::tie(self.survey, self.holdings, self.plans, self.is_news, self.is_last, self.logs, self.corrections,
+                        self.heard);
     }
 };
 
@@ -133,6 +133,8 @@ public:
     void on_parcel(Instant now, const Parcel& parcel);
     /// Call it for every frame and acknowledgement of a device.
     void on_device_heard(Instant now) { deafness_.on_heard(now); }
+    /// As in `RootCarrier`.
+    void on_sign_of_life(Address device) { heard_.push_back(device); }
     /// As `Deafness::is_suspected`.
     [[nodiscard]] bool may_be_deaf(Instant now) const { return deafness_.is_suspected(now); }
     /// As in `Courier`.
@@ -184,6 +186,7 @@ private:
     bool keeps_survey(Instant now);
     void request_survey(Instant now, Address device, const DeviceReport& report);
     void report_own_news(Instant now);
+    void share_signs_of_life(Instant now);
     void check_survey(Instant now);
     void follow_wires(Instant now);
     void forget_silent_gateways(Instant now);
@@ -229,6 +232,8 @@ private:
     std::map<Address, std::pair<PlannedGateway, Instant>> ready_at_;
     std::set<Address> parted_;  ///< Those that have stopped in order, which is no flap.
     std::optional<Acting> acting_;
+    std::vector<Address> heard_;  ///< Since `heard_shared_at_`.
+    Instant heard_shared_at_;
     int false_starts_ = 0;
     Instant review_at_;
 };

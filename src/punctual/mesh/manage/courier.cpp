@@ -12,6 +12,7 @@ namespace {
 constexpr int retry_gap = 30;
 constexpr int most_retry_doublings = 5;
 constexpr int tries_for_a_doubling = 3;
+constexpr int tries_of_the_dead = 3 * tries_for_a_doubling;
 /// After a plan's start, relays that were late for it ask for their neighbours' clocks, and pieces would hold that up.
 constexpr int settling_cycles = 90;
 /// Without a plan, the first relays must receive a piece and send it on, and they contend with each other. So a
@@ -29,8 +30,10 @@ struct Pace {
     double full = 1;
 };
 /// By `Courier::Need`. While devices lack a plan that works, speed gains more than it costs. But full gateways have no
-/// room for a dead one's cell, and plans that only stand by may never be needed.
-constexpr std::array<Pace, 5> paces{{{5, 1.25}, {5, 1.25}, {5, 0.25}, {1, 0.25}, {1, 0.05}}};
+/// room for a dead one's cell.
+constexpr std::array<Pace, 5> paces{{{5, 1.25}, {5, 1.25}, {5, 0.25}, {1, 0.25}, {1, 0.25}}};
+/// Multiplies the pace of plans that only stand by, and so may never be needed.
+constexpr double standby_pace_in_an_alarm = 0.05;
 constexpr double light_traffic = 0.1;
 constexpr double full_traffic = 0.3;
 /// A relay holds as many pieces as the most.
@@ -89,6 +92,20 @@ std::vector<Address> Courier::way_from_idle_gateway(Instant now, Address device,
     return best;
 }
 
+/// A device that has lost its parent is reached through a neighbour that it sends to instead.
+std::optional<Address> Courier::live_parent(Instant now, Address node, std::optional<Address> parent) const {
+    const auto is_dead = [&](Address relay) { return now >= view_.dead_since(relay); };
+    const std::optional<NodePlan> plan = parent && view_.is_parted(now, node, *parent) ? plan_of(node) : std::nullopt;
+    for (const Link& link : plan ? std::span(plan->links) : std::span<const Link>()) {
+        std::vector<Address> onward = view_.way_in_force(now, link.neighbour);
+        onward.insert(onward.begin(), link.neighbour);
+        if (link.use != Link::Use::down && link.neighbour != parent && starts_here(onward) &&
+            std::ranges::none_of(onward, is_dead))
+            return link.neighbour;
+    }
+    return parent;
+}
+
 /// The way that is in force has slots. An orphan is reached from its parent in the edition.
 std::vector<Address> Courier::way_to(Instant now, Address device, Edition edition, bool by_bypasses) const {
     const auto planned_parent = [&](Address node) -> std::optional<Address> {
@@ -103,7 +120,8 @@ std::vector<Address> Courier::way_to(Instant now, Address device, Edition editio
         const std::vector<Address> way = view_.way_in_force(now, node);
         const bool is_dead_end =
             way.empty() || (by_bypasses && way.size() > 1 && view_.health.is_silent(now, way.front()));
-        return is_dead_end ? planned_parent(node) : way.front();
+        const std::optional<Address> parent = is_dead_end ? planned_parent(node) : way.front();
+        return by_bypasses ? live_parent(now, node, parent) : parent;
     });
 }
 
@@ -124,9 +142,8 @@ void Courier::list_deliveries(Instant now) {
         }
     }
     if (begun.empty()) bypasses_.clear();
-    // Another plan gives this gateway other devices, whose traffic is no alarm.
     const Part* own = view_.deployment.find(view_.self);
-    if (own != nullptr && std::exchange(surge_edition_, own->edition()) != own->edition()) surge_ = {};
+    if (own != nullptr && std::exchange(surge_edition_, own->edition()) != own->edition()) surge_.on_new_plan(now);
     // It may be cut off from the gateways that have taken its devices over, and would take them back.
     if (!view_.is_ready(view_.self)) return;
     const auto list = [&](const Region& region, Need need) {
@@ -188,6 +205,8 @@ double Courier::fullness(Instant now) const {
     const double busy = traffic_.at(now) / static_cast<double>(radios_);
     return std::clamp((busy - light_traffic) / (full_traffic - light_traffic), 0.0, 1.0);
 }
+
+bool Courier::is_busy(Instant now) const { return std::max(fullness(now), surge_.at(now)) > 0.5; }
 
 /// If the usual way keeps failing, a relay may be dead.
 std::vector<Address> Courier::choose_way(Instant now, const Part& part, int tries) {
@@ -349,11 +368,16 @@ void Courier::load(Instant now, Branch& branch, const Part& part, Need need, int
 
 void Courier::send_grant(Instant now, Address device, const Grant& grant) {
     const std::int64_t cycle = view_.cycle_at(now);
-    const std::vector<Address> way =
-        ancestors(device, [&](Address node) { return view_.deployment.parent_at(node, cycle); });
+    const std::vector<Address> way = ancestors(
+        device, [&](Address node) { return live_parent(now, node, view_.deployment.parent_at(node, cycle)); });
     const std::optional<ParcelKey> key = view_.key_of(device);
-    if (key && starts_here(way) && PlanPiece::room(ParcelKey::room(way.size() - 1)) > 0)
-        joining_.send(now, seal(now, device, way, *key, grant));
+    if (!key || !starts_here(way)) return;
+    const auto openings =
+        way != view_.way_in_force(now, device) ? choose_openings(device, way) : Few<Opening, most_openings>();
+    if (PlanPiece::room(ParcelKey::room(way.size() - 1 + Opening::as_hops * openings.size())) == 0) return;
+    Parcel parcel = seal(now, device, way, *key, grant);
+    parcel.openings = openings;
+    joining_.send(now, parcel);
 }
 
 Instant Courier::Branch::due_at(Need wanted) const {
@@ -373,8 +397,8 @@ bool Courier::awaits_relay(Instant now, const std::set<Delivery>& queue, Address
 
 void Courier::serve(Instant now, Branch& branch, Need need) {
     const bool is_beside_a_plan = !view_.deployment.layout().regions.empty();
-    const double busy = std::max(fullness(now), need == standing_by ? surge_.at(now) : 0);
-    const double pace = paces.at(need).calm * std::pow(paces.at(need).full / paces.at(need).calm, busy);
+    const double pace = paces.at(need).calm * std::pow(paces.at(need).full / paces.at(need).calm, fullness(now)) *
+                        (need == standing_by ? std::pow(standby_pace_in_an_alarm, surge_.at(now)) : 1);
     if (branch.pieces.empty()) {
         if (is_beside_a_plan && !has_credit(now, branch)) return void(branch.rests_until = now + timing_.cycle() / 2);
         std::set<Delivery>& queue = branch.queues.at(need);
@@ -390,6 +414,8 @@ void Courier::serve(Instant now, Branch& branch, Need need) {
             return void(queue.insert(delivery));
         }
         load(now, branch, *part, need, delivery.tries);
+        // A dead relay asks for its part when it is back.
+        if (now >= view_.dead_since(part->node)) delivery.tries = std::max(delivery.tries, tries_of_the_dead);
         const int doublings = std::min(delivery.tries++ / tries_for_a_doubling, most_retry_doublings);
         delivery.due = now + (retry_gap << doublings) * timing_.cycle() * (need > fallback && is_beside_a_plan ? 3 : 1);
         queue.insert(delivery);

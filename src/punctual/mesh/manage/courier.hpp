@@ -22,6 +22,8 @@ public:
     void on_asked(Instant now, Address device);
     /// The gateway has received a data frame. The more there are, the less air is left for plans.
     void on_traffic(Instant now, std::size_t body_bytes);
+    /// As in `GatewayLoad`.
+    [[nodiscard]] bool is_busy(Instant now) const;
     void send_grant(Instant now, Address device, const Grant& grant);
     void run(Instant now);
     [[nodiscard]] Instant next_wakeup() const;
@@ -73,6 +75,7 @@ private:
     Few<Opening, most_openings> choose_openings(Address device, const std::vector<Address>& way);
     [[nodiscard]] bool is_settled(Instant now, Address device) const;
     std::vector<Address> choose_way(Instant now, const Part& part, int tries);
+    [[nodiscard]] std::optional<Address> live_parent(Instant now, Address node, std::optional<Address> parent) const;
     [[nodiscard]] std::vector<Address> way_to(Instant now, Address device, Edition edition, bool by_bypasses) const;
     /// Empty if no gateway without a cell has one.
     [[nodiscard]] std::vector<Address> way_from_idle_gateway(Instant now, Address device, Edition edition) const;

@@ -169,7 +169,7 @@ void Dispatcher::redraw(Instant now, std::vector<Region> regions, const Members&
     round.absent = absent;
     if (!absent) joined_since_drawn_.clear();
     if (members.gateways.empty()) return issue_if_complete(now, round);
-    ports_.divide(round.id, order_for(now, round, members));
+    ports_.divide(round.id, order_for(now, round, members, Work::replace));
 }
 
 std::vector<Dispatcher::Job> Dispatcher::find_jobs(const std::vector<Repairs::Need>& needs, bool may_replace) {
@@ -198,13 +198,13 @@ std::vector<Dispatcher::Job> Dispatcher::find_jobs(const std::vector<Repairs::Ne
     return jobs;
 }
 
-PlanOrder Dispatcher::order_for(Instant now, const Round& round, const Members& members) const {
+PlanOrder Dispatcher::order_for(Instant now, const Round& round, const Members& members, Work work) const {
     const auto has_reported = [&](Address node) { return view_.is_ready(node) || view_.holdings.contains(node); };
     PlanOrder order{members, round.lists.flows_of(members.devices), view_.survey.among(members.nodes(), has_reported)};
     order.channels = view_.hardware.channels;
     order.is_first = !round.absent && view_.deployment.layout().regions.empty();
     excuse_absences(order.survey);
-    repairs_.discount(now, order.survey);
+    repairs_.discount(now, order.survey, work == Work::extend);
     return order;
 }
 
@@ -256,7 +256,7 @@ void Dispatcher::send_orders(Instant now, Round& round, std::vector<Job> jobs) {
         Job& job = round.jobs[place];
         if (job.work == Work::none) continue;
         if (job.work == Work::replace && !round.absent) repairs_.on_whole_plan(now, job.region);
-        PlanOrder order = order_for(now, round, job.region.members);
+        PlanOrder order = order_for(now, round, job.region.members, job.work);
         if (job.work == Work::replace) {
             job.region.channels = order.channels;
             job.region.ordered_at = view_.time.mapping.to_network(now);

@@ -69,7 +69,7 @@ private:
     void begin_standbys(Instant now);
     void redraw(Instant now, std::vector<Region> regions, const Members& members, std::optional<Address> absent);
     std::vector<Job> find_jobs(const std::vector<Repairs::Need>& needs, bool may_replace);
-    [[nodiscard]] PlanOrder order_for(Instant now, const Round& round, const Members& members) const;
+    [[nodiscard]] PlanOrder order_for(Instant now, const Round& round, const Members& members, Work work) const;
     Round& begin_round(Instant now);
     /// The gateway with the fewest plans to make. This one also divides regions.
     [[nodiscard]] Address least_busy(Address preferred) const;

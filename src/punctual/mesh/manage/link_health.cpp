@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "punctual/core/status_timing.hpp"
+
 namespace punctual::mesh {
 namespace {
 
@@ -50,6 +52,11 @@ void LinkHealth::on_report(Instant now, Address node, std::optional<Address> par
     }
 }
 
+void LinkHealth::on_message(Instant now, Address device) {
+    Node& own = nodes_[device];
+    own.heard_at = own.message_at = now;
+}
+
 void LinkHealth::excuse(Instant now, Address node) {
     for (auto& [ends, link] : links_) {
         if (ends.lost != node && ends.reporter != node) continue;
@@ -69,10 +76,19 @@ std::size_t LinkHealth::lost_by(Address node) const {
                          [](const auto& entry) { return !entry.second.is_mended; });
 }
 
+bool LinkHealth::is_overdue(Instant now, Address device) const {
+    return of(device).has_heartbeats() && now >= of(device).heard_at + timing::heartbeat_gap;
+}
+
+Instant LinkHealth::unheard_since(const Ends& ends, const Link& link) const {
+    const Node& lost = of(ends.lost);
+    if (lost.has_heartbeats()) return std::max(link.lost_at, lost.heard_at + timing::missed_heartbeat);
+    return lost.heard_at < link.lost_at ? link.lost_at : never;
+}
+
 bool LinkHealth::is_silent(Instant now, Address device) const {
     const auto has_lost_it = [&](const auto& entry) {
-        const Link& link = entry.second;
-        return !link.is_mended && of(device).heard_at < link.lost_at && now >= link.lost_at + time_to_restart;
+        return !entry.second.is_mended && now - time_to_restart >= unheard_since(entry.first, entry.second);
     };
     // One that was complaining is more likely to be jammed or cut off, and needs the next plan most.
     return !of(device).complains &&
@@ -84,10 +100,11 @@ Instant LinkHealth::dead_since(Address relay, bool lacks_its_part) const {
     for (auto entry = links_.lower_bound({relay, Address{}}); entry != links_.upper_bound({relay, broadcast});
          ++entry) {
         const Link& link = entry->second;
-        if (link.is_to_parent && !link.is_mended && of(relay).heard_at < link.lost_at) losses.insert(link.lost_at);
+        if (link.is_to_parent && !link.is_mended) losses.insert(unheard_since(entry->first, link));
     }
     const Instant first = *losses.begin();
     if (first == never || of(relay).complains) return never;
+    if (of(relay).has_heartbeats()) return first;
     return std::min(*std::next(losses.begin()), lacks_its_part ? first + time_to_restart : never);
 }
 

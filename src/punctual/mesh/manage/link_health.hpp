@@ -30,7 +30,8 @@ public:
     };
     /// Each date is that of the last such event.
     struct Node {
-        Instant heard_at = Instant::min();
+        Instant heard_at = Instant::min();    ///< By a report or a message.
+        Instant message_at = Instant::min();  ///< Only messages show that its plan still carries them.
         Instant confirmed_at = Instant::min();
         Instant asked_at = Instant::min();      ///< For a part. The confirmation that ends its asking counts too.
         Instant restarted_at = Instant::min();  ///< It asked for a part that it had held.
@@ -38,11 +39,15 @@ public:
         Instant links_changed_at = Instant::min();  ///< It has joined by a patch, or its survey has been corrected.
         bool is_asking = false;
         bool complains = false;  ///< It has no plan, or has lost one of its plan's links.
+
+        /// A repeater has none, and is heard only when it has news.
+        [[nodiscard]] bool has_heartbeats() const { return message_at != Instant::min(); }
     };
 
     /// `is_explained` tells the lost neighbours that say nothing of their links, such as one that is restarting.
     void on_report(Instant now, Address node, std::optional<Address> parent, const DeviceReport& report,
                    const std::function<bool(Address)>& is_explained);
+    void on_message(Instant now, Address device);
     void on_restart(Instant now, Address node) { nodes_[node].restarted_at = now; }
     void on_changed_noise(Instant now, Address node) { nodes_[node].noise_changed_at = now; }
     void on_changed_links(Instant now, Address node) { nodes_[node].links_changed_at = now; }
@@ -53,10 +58,14 @@ public:
     [[nodiscard]] const Node& of(Address node) const;
     /// How many neighbours have lost the node, and not found it again.
     [[nodiscard]] std::size_t lost_by(Address node) const;
-    /// Whether the device is likely to be dead: a neighbour has lost it, and it has sent no report since.
+    /// Whether a heartbeat of the device is due and has not come. It may be dead, or only cut off.
+    [[nodiscard]] bool is_overdue(Instant now, Address device) const;
+    /// From when the lost end of this link counts as unheard. That is `never`, or still to come, while it shows life.
+    [[nodiscard]] Instant unheard_since(const Ends& ends, const Link& link) const;
+    /// Whether the device is likely to be dead: a neighbour has lost it, and it has been unheard for a restart's time.
     [[nodiscard]] bool is_silent(Instant now, Address device) const;
-    /// Since when the relay has been taken for dead, or `never`. That is at once if two children have lost it, and
-    /// it has sent no report since. With one child, it must also be silent and lack its part.
+    /// Since when the relay has been taken for dead, or `never`: a child has lost it, and it is unheard. Without
+    /// heartbeats that takes a second child, or a part that the relay has not confirmed.
     [[nodiscard]] Instant dead_since(Address relay, bool lacks_its_part) const;
     [[nodiscard]] std::size_t complaints() const;
 

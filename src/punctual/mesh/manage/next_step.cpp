@@ -1,7 +1,9 @@
 #include "punctual/mesh/manage/next_step.hpp"
 
 #include <algorithm>
+#include <unordered_map>
 
+#include "punctual/core/status_timing.hpp"
 #include "punctual/mesh/manage/plan_codec.hpp"
 
 namespace punctual::mesh {
@@ -28,19 +30,30 @@ constexpr Duration change_explains = 3s;
 constexpr Duration lasting = 10s;
 /// A patch takes only dependable links, so a large region need not undo it sooner.
 constexpr Duration patch_life = 1min;
+/// See `most_delivery`.
+constexpr std::size_t losses_for_doubt = 2;
 /// As `LinkReport::delivery`.
 constexpr std::uint8_t lost_delivery = 1;
+/// A patch keeps such a link, and takes it for no new way.
+constexpr std::uint8_t spared_delivery = 3;
 
 using Ends = LinkHealth::Ends;
 using Health = LinkHealth::Link;
 
 Instant date_of(const PlantView& view, PlanVersion version) { return view.time.mapping.to_local(issued_at(version)); }
 
-/// How many nodes of the region their neighbours have lost lately. A death or an obstacle concerns only a few.
-std::size_t newly_lost(Instant since, const PlantView& view, const Region& region) {
+/// Whether a neighbour has lost the device, and its heartbeats have stopped too. A crowd breaks links, but lets most
+/// heartbeats through.
+bool has_vanished(Instant now, const PlantView& view, Address device) {
+    return view.health.is_overdue(now, device) && view.health.lost_by(device) > 0;
+}
+
+/// How many nodes of the region their neighbours have lost lately, although they live. An obstacle concerns only a few.
+std::size_t newly_lost(Instant now, Instant since, const PlantView& view, const Region& region) {
     std::set<Address> nodes;
     for (const auto& [ends, link] : view.health.links()) {
-        if (link.lost_at > since && region.members.contains(ends.reporter)) nodes.insert(ends.lost);
+        if (link.lost_at > since && region.members.contains(ends.reporter) && !has_vanished(now, view, ends.lost))
+            nodes.insert(ends.lost);
     }
     return nodes.size();
 }
@@ -50,26 +63,90 @@ bool happened_lately(Instant now, const PlantView& view, const Region& region, I
                                [&](Address device) { return view.health.of(device).*event > now - settling; });
 }
 
-bool needs_patch(Instant now, const PlantView& view, const Region& region, const Ends& ends, const Health& link) {
+/// Whether the reporter passes commands on that need the lost link. While air is short, a detour will do.
+bool cuts_a_route(const PlantView& view, const Region& region, const Ends& ends) {
     const Part* part = view.deployment.find(region.planned, ends.reporter);
-    if (part == nullptr) return false;
-    const bool is_parent = part->parent == ends.lost;
-    const bool is_confirmed = view.health.lost_by(ends.lost) > 1 || now >= link.lost_at + lasting / 4 ||
-                              (is_parent && is_small(view, region));
-    if (!is_confirmed || is_parent) return is_confirmed;
-    const NodePlan plan =
-        decode_plan(part->assignment.plan, part->node, most_radios, view.hardware).value_or(NodePlan());
-    return std::ranges::any_of(plan.routes, [&](const CommandRoute& route) { return route.way.next == ends.lost; });
+    const std::optional<NodePlan> plan =
+        part != nullptr ? decode_plan(part->assignment.plan, part->node, most_radios, view.hardware) : std::nullopt;
+    return plan && std::ranges::any_of(plan->routes, [&](const CommandRoute& route) {
+               return route.way.next == ends.lost &&
+                      (!is_short_of_air(view, region) || !route.detour || view.health.lost_by(route.detour->next) > 0);
+           });
 }
 
-std::size_t devices_behind(const PlantView& view, const Region& region, Address relay) {
-    const auto parent_of = [&](Address node) {
-        const Part* part = view.deployment.find(region.planned, node);
-        return part != nullptr ? part->parent : std::nullopt;
+/// A region's tree, with what arrives from each node's branch: that node, and all whose ways pass it.
+class Branches {
+public:
+    Branches(Instant now, const PlantView& view, const Region& region) : is_short_(is_short_of_air(view, region)) {
+        for (const Address device : region.members.devices) {
+            const Part* part = view.deployment.find(region.planned, device);
+            if (part == nullptr || !part->parent) continue;
+            nodes_[device].parent = part->parent;
+            nodes_[*part->parent].children.push_back(device);
+        }
+        for (const Address device : region.members.devices) {
+            const LinkHealth::Node& health = view.health.of(device);
+            const bool is_expected = health.has_heartbeats() && !has_vanished(now, view, device);
+            std::vector<Address> way = ancestors(device, [&](Address node) { return parent(node); });
+            way.push_back(device);
+            for (const Address node : way) {
+                Node& branch = nodes_[node];
+                ++branch.size;
+                if (is_expected) ++(now < health.message_at + timing::notice ? branch.heard : branch.unheard);
+            }
+        }
+    }
+
+    [[nodiscard]] std::optional<Address> parent(Address node) const { return of(node).parent; }
+    [[nodiscard]] const std::vector<Address>& children(Address node) const { return of(node).children; }
+    [[nodiscard]] std::size_t size(Address node) const { return of(node).size; }
+    [[nodiscard]] bool is_rescued(Address device) const { return is_short_ && of(device).heard > of(device).unheard; }
+
+private:
+    struct Node {
+        std::optional<Address> parent;
+        std::vector<Address> children;
+        std::size_t size = 0;
+        std::size_t heard = 0;
+        std::size_t unheard = 0;
     };
-    return std::ranges::count_if(region.members.devices, [&](Address device) {
-        return std::ranges::count(ancestors(device, parent_of), relay) > 0;
-    });
+
+    [[nodiscard]] const Node& of(Address node) const {
+        static const Node none;
+        const auto found = nodes_.find(node);
+        return found != nodes_.end() ? found->second : none;
+    }
+
+    bool is_short_;
+    std::unordered_map<Address, Node> nodes_;
+};
+
+bool needs_patch(Instant now, const PlantView& view, const Region& region, const Branches& branches, const Ends& ends,
+                 const Health& link) {
+    const bool is_parent = branches.parent(ends.reporter) == ends.lost;
+    const bool is_confirmed = view.health.lost_by(ends.lost) > 1 || now >= link.lost_at + lasting / 4 ||
+                              (is_parent && is_small(view, region));
+    return is_confirmed && (is_parent ? !branches.is_rescued(ends.reporter) : cuts_a_route(view, region, ends));
+}
+
+/// The links that a patch leaves as they are, although they are lost: those that hold rescued devices in the tree.
+std::set<std::pair<Address, Address>> spared_links(Instant now, const PlantView& view) {
+    std::set<std::pair<Address, Address>> spared;
+    for (const Region& region : view.deployment.layout().regions) {
+        const Branches branches(now, view, region);
+        for (const Address device : region.members.devices) {
+            const std::optional<Address> parent = branches.parent(device);
+            if (!parent || !view.is_parted(now, device, *parent) || !branches.is_rescued(device)) continue;
+            spared.insert(std::minmax(device, *parent));
+            if (const std::optional<Address> above = branches.parent(*parent); above && view.dead_since(*parent) <= now)
+                spared.insert(std::minmax(*parent, *above));
+        }
+        for (const auto& [ends, link] : view.health.links()) {
+            if (link.is_out(now) && region.members.contains(ends.reporter) && cuts_a_route(view, region, ends))
+                spared.erase(std::minmax(ends.reporter, ends.lost));
+        }
+    }
+    return spared;
 }
 
 /// Since when the link has been unlike what the region's last whole plan took it for. Otherwise `never`.
@@ -119,12 +196,24 @@ bool is_small(const PlantView& view, const Region& region) {
 }
 
 bool is_crowded(Instant now, const PlantView& view, const Region& region) {
-    const auto lacks_its_part = [&](Address device) { return !view.is_current(device); };
+    const auto lacks_its_part = [&](Address device) {
+        return !view.is_current(device) && !has_vanished(now, view, device);
+    };
     const bool is_delivering =
         happened_lately(now, view, region, &LinkHealth::Node::confirmed_at) &&
         std::cmp_greater(std::ranges::count_if(region.members.devices, lacks_its_part), most_troubled_nodes);
     return is_delivering ||
-           (!is_small(view, region) && newly_lost(now - trouble_memory, view, region) > most_troubled_nodes);
+           (!is_small(view, region) && newly_lost(now, now - trouble_memory, view, region) > most_troubled_nodes);
+}
+
+bool is_short_of_air(const PlantView& view, const Region& region) {
+    return !is_small(view, region) && std::ranges::any_of(region.members.gateways, [&](const PlannedGateway& gateway) {
+        return view.loads.contains(gateway.address) && view.loads.at(gateway.address).is_busy;
+    });
+}
+
+bool is_rescued(Instant now, const PlantView& view, const Region& region, Address device) {
+    return Branches(now, view, region).is_rescued(device);
 }
 
 Step next_step(Instant now, const PlantView& view, const Region& region, Instant patched_at) {
@@ -133,22 +222,28 @@ Step next_step(Instant now, const PlantView& view, const Region& region, Instant
     const bool small = is_small(view, region);
     const Instant ordered_at = view.time.mapping.to_local(region.ordered_at);
     // While links keep breaking, a plan that allows for the last ones would be outdated before it starts.
-    const bool keep_breaking = newly_lost(now - (small ? settling : trouble_memory), view, region) > 0;
+    const bool keep_breaking = newly_lost(now, now - (small ? settling : trouble_memory), view, region) > 0;
     Step step;
     Drift drift;
+    bool has_orphans = false;
     std::set<Address> troubled;
+    std::optional<Branches> branches;
     for (const auto& [ends, link] : view.health.links()) {
         if (!region.members.contains(ends.reporter)) continue;
         if (link.told_at > ordered_at) troubled.insert(ends.reporter);
-        if (!link.is_mended && link.told_at > std::max(ordered_at, patched_at))
-            step.patch |= needs_patch(now, view, region, ends, link);
+        const bool is_new = !link.is_mended && link.told_at > std::max(ordered_at, patched_at);
+        const Instant died_at = view.dead_since(ends.lost);
+        if (!branches && (is_new || died_at <= now)) branches.emplace(now, view, region);
+        if (is_new) step.patch |= needs_patch(now, view, region, *branches, ends, link);
         // Its other children may be idle, or may bridge the loss, and so take minutes to report it.
-        if (const Instant died_at = view.dead_since(ends.lost);
-            died_at <= now && died_at > std::max(ordered_at, patched_at))
-            step.patch |= devices_behind(view, region, ends.lost) > 0;
+        if (died_at <= now && died_at > std::max(ordered_at, patched_at)) {
+            has_orphans |= std::ranges::any_of(branches->children(ends.lost), [&](Address child) {
+                return !branches->is_rescued(child) && !has_vanished(now, view, child);
+            });
+        }
         if (const Instant since = differs_since(now, view, region, ends, link); since <= now && !keep_breaking)
             drift.add(since, true,
-                      view.dead_since(ends.lost) <= now ? 1 + devices_behind(view, region, ends.reporter) : 1);
+                      died_at <= now && !branches->is_rescued(ends.reporter) ? branches->size(ends.reporter) : 1);
     }
     for (const Address node : region.members.nodes()) {
         const LinkHealth::Node& health = view.health.of(node);
@@ -157,12 +252,13 @@ Step next_step(Instant now, const PlantView& view, const Region& region, Instant
         drift.add(health.noise_changed_at, false);
         step.is_jammed |= view.is_ready(node) ? !troubled.empty() : troubled.contains(node);
     }
+    step.patch |= has_orphans;
     if (!step.patch && drift.count == 0) return step;
 
     const bool has_room = !is_crowded(now, view, region);
     const bool is_worth_it = (small && (drift.has_links || step.is_jammed)) ||
                              drift.count * devices_for_a_change >= region.members.devices.size();
-    step.patch &= has_room;
+    step.patch &= has_room || has_orphans;
     step.whole_plan = drift.count > 0 &&
                       (is_worth_it ? now >= drift.first + longest_settling || (has_room && now >= drift.last + settling)
                                    : has_room && now >= drift.first + longest_neglect);
@@ -188,7 +284,7 @@ bool is_explained(Instant now, const PlantView& view, Address node, const Device
     return awaits_patch || is_changing_plans(neighbour) || is_changing_plans(node);
 }
 
-void discount(Instant now, const PlantView& view, std::vector<RadioReport>& survey,
+void discount(Instant now, const PlantView& view, std::vector<RadioReport>& survey, bool is_for_a_patch,
               const std::function<bool(Address, Address)>& is_lost_too) {
     std::set<std::pair<Address, Address>> lost;
     std::multiset<Address> unheard;  ///< Once for each neighbour that has lost it since its last report.
@@ -196,19 +292,27 @@ void discount(Instant now, const PlantView& view, std::vector<RadioReport>& surv
     for (const auto& [ends, link] : view.health.links()) {
         if (!link.is_out(now)) continue;
         lost.insert(std::minmax(ends.reporter, ends.lost));
-        if (view.is_ready(ends.lost) || view.health.of(ends.lost).heard_at >= link.lost_at) continue;
+        if (view.is_ready(ends.lost) || now < view.health.unheard_since(ends, link)) continue;
         unheard.insert(ends.lost);
         if (view.dead_since(ends.lost) <= now ||
             (now >= link.lost_at + lasting && has_ignored_its_part(now, view, ends.lost)))
             dead.insert(ends.lost);
     }
+    // A device that is overdue may have died with the one that a patch goes round, and no child may have told yet.
+    for (const RadioReport& report : is_for_a_patch ? std::span(survey) : std::span<RadioReport>()) {
+        if (!view.health.is_overdue(now, report.node)) continue;
+        while (unheard.count(report.node) < losses_for_doubt) unheard.insert(report.node);
+    }
+    const auto spared = is_for_a_patch ? spared_links(now, view) : decltype(lost)();
     for (RadioReport& report : survey) {
         for (LinkReport& link : report.links) {
             link.delivery = std::min(
                 {link.delivery, most_delivery(unheard.count(report.node)), most_delivery(unheard.count(link.from))});
             if (lost.contains(std::minmax(report.node, link.from)) || is_lost_too(report.node, link.from) ||
                 dead.contains(report.node) || dead.contains(link.from))
-                link.delivery = std::min(link.delivery, lost_delivery);
+                link.delivery =
+                    std::min(link.delivery,
+                             spared.contains(std::minmax(report.node, link.from)) ? spared_delivery : lost_delivery);
         }
     }
 }

@@ -22,10 +22,17 @@ bool is_small(const PlantView& view, const Region& region);
 /// Whether its links are breaking for lack of air, so that repairs would break more.
 bool is_crowded(Instant now, const PlantView& view, const Region& region);
 
+/// Whether a patch would cost the flows that still arrive. A small region's has too few parts for that.
+bool is_short_of_air(const PlantView& view, const Region& region);
+/// Whether a device that has lost its parent is better left to its rescue links: air is short, and most heartbeats of
+/// its branch arrive. Those links spread the branch over several neighbours, and a patch would give it one
+/// (journal/mesh-dead-relays.md).
+bool is_rescued(Instant now, const PlantView& view, const Region& region, Address device);
+
 /// Whether a node's report of a lost neighbour says nothing of their link, since one of them is changing plans.
 bool is_explained(Instant now, const PlantView& view, Address node, const DeviceReport& report, Address neighbour);
 /// Makes the health of links show in a survey. Lost links stay usable, since a poor one is better than none.
-void discount(Instant now, const PlantView& view, std::vector<RadioReport>& survey,
+void discount(Instant now, const PlantView& view, std::vector<RadioReport>& survey, bool is_for_a_patch,
               const std::function<bool(Address, Address)>& is_lost_too);
 
 }  // namespace punctual::mesh

@@ -93,6 +93,11 @@ Instant PlantView::dead_since(Address relay) const {
     return is_ready(relay) ? never : health.dead_since(relay, !is_current(relay));
 }
 
+bool PlantView::is_parted(Instant now, Address device, Address parent) const {
+    const auto link = health.links().find({parent, device});
+    return (link != health.links().end() && !link->second.is_mended) || now >= dead_since(parent);
+}
+
 bool PlantView::is_ready(Address gateway) const {
     return std::ranges::binary_search(ready, gateway, {}, &PlannedGateway::address);
 }

@@ -52,6 +52,13 @@ struct Holding {
     void merge(const Holding& other);
 };
 
+struct GatewayLoad {
+    std::uint16_t percent = 0;  ///< Of one radio's time, for its messages.
+    bool is_busy = false;       ///< Its radios are full, or its cell is in an alarm.
+
+    static auto fields(auto& self) { return std::tie(self.percent, self.is_busy); }
+};
+
 /// Versions count the milliseconds of network time.
 inline NetworkTime issued_at(PlanVersion version) { return NetworkTime{static_cast<std::int64_t>(version) * 1ms}; }
 
@@ -63,8 +70,7 @@ struct PlantView {
     RootCarrierHost& host;
     Lists lists;
     SurveyPool survey;
-    /// What each gateway's messages took of one radio's time, when it last told that.
-    std::map<Address, std::uint16_t> load_percent;
+    std::map<Address, GatewayLoad> loads;  ///< As each gateway last told it while it was ready.
 
     // These hold for one epoch.
 
@@ -89,6 +95,8 @@ struct PlantView {
     [[nodiscard]] bool has_a_plan(Address device) const;
     /// As in `LinkHealth`. A gateway's death shows on the wire.
     [[nodiscard]] Instant dead_since(Address relay) const;
+    /// Whether the device has told that it has lost this parent, or the parent is dead.
+    [[nodiscard]] bool is_parted(Instant now, Address device, Address parent) const;
     [[nodiscard]] bool is_ready(Address gateway) const;
     /// Whether all its gateways are ready.
     [[nodiscard]] bool can_run(const Region& region) const;

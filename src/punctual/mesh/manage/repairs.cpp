@@ -43,7 +43,7 @@ bool Repairs::has_help_coming(Instant now, Address device) const {
         const Part* part = view_.deployment.find(device);
         const bool is_just_patched = part != nullptr && part->assignment.patches &&
                                      view_.time.mapping.to_network(now) < issued_at(part->version) + patch_patience;
-        if (is_just_patched || is_crowded(now, view_, region)) return true;
+        if (is_just_patched || is_crowded(now, view_, region) || is_rescued(now, view_, region, device)) return true;
         // A small region's parts have long arrived wherever they can.
         if (is_small(view_, region) && view_.can_run(region)) return false;
         if (view_.cycle_at(now - time_for_stragglers) < region.notice.start_cycle) return true;
@@ -153,9 +153,14 @@ bool Repairs::belongs_to(Instant now, const Region& region, Address device) cons
     return planned != way.end() && region.members.contains(*planned);
 }
 
-void Repairs::take_patch(Instant now, Pace& pace, Need& need) {
+Step Repairs::step_for(Instant now, const Region& region, const Pace& pace) const {
+    return next_step(now, view_, region, is_short_of_air(view_, region) ? pace.patched_at : pace.wholly_patched_at);
+}
+
+void Repairs::take_patch(Instant now, const Region& region, Pace& pace, Need& need) {
     need.step.patch = !need.newcomers.empty() || (need.step.patch && pace.patches.take(now, random_));
     if (need.step.patch) pace.patched_at = now;
+    if (need.step.patch && !is_short_of_air(view_, region)) pace.wholly_patched_at = now;
 }
 
 std::vector<Repairs::Need> Repairs::take_needs(Instant now, bool may_plan_wholly) {
@@ -170,12 +175,12 @@ std::vector<Repairs::Need> Repairs::take_needs(Instant now, bool may_plan_wholly
         const Region& region = regions[place];
         for (const Address newcomer : needs[place].newcomers) view_.health.on_changed_links(now, newcomer);
         Pace& pace = paces_[region.members.gateways.front().address];
-        Step& step = needs[place].step = next_step(now, view_, region, pace.patched_at);
+        Step& step = needs[place].step = step_for(now, region, pace);
         if (std::exchange(step.whole_plan, false) && may_plan_wholly) {
             step.whole_plan = pace.whole_plans.take(now, random_);
             if (step.is_jammed && is_small(view_, region)) step.whole_plan |= pace.plans_for_noise.take(now, random_);
         }
-        take_patch(now, pace, needs[place]);
+        take_patch(now, region, pace, needs[place]);
     }
     return needs;
 }
@@ -184,13 +189,13 @@ std::vector<Repairs::Need> Repairs::take_needs(Instant now, const Change& change
     std::vector<Need> needs;
     for (const Region& region : change.regions) {
         Pace& pace = paces_of_next_[region.members.gateways.front().address];
-        Need& need = needs.emplace_back(Need{{.patch = next_step(now, view_, region, pace.patched_at).patch}});
+        Need& need = needs.emplace_back(Need{{.patch = step_for(now, region, pace).patch}});
         const Instant made_at = std::max(view_.time.mapping.to_local(region.ordered_at), pace.patched_at);
         for (const Address device : view_.lists.devices) {
             if (view_.health.of(device).links_changed_at > made_at && belongs_to(now, region, device))
                 need.newcomers.push_back(device);
         }
-        take_patch(now, pace, need);
+        take_patch(now, region, pace, need);
     }
     return needs;
 }
@@ -202,8 +207,8 @@ void Repairs::on_whole_plan(Instant now, const Region& region) {
     }
 }
 
-void Repairs::discount(Instant now, std::vector<RadioReport>& survey) const {
-    mesh::discount(now, view_, survey, std::bind_front(&Strays::has_vanished, &strays_));
+void Repairs::discount(Instant now, std::vector<RadioReport>& survey, bool is_for_a_patch) const {
+    mesh::discount(now, view_, survey, is_for_a_patch, std::bind_front(&Strays::has_vanished, &strays_));
 }
 
 }  // namespace punctual::mesh

@@ -31,7 +31,7 @@ public:
     std::vector<Address> take_request(Instant now, Address device, const DeviceReport& report);
     [[nodiscard]] bool is_stray(Instant now, Address device) const { return strays_.contains(now, device); }
     /// Makes the links that are lost or have vanished show in a survey.
-    void discount(Instant now, std::vector<RadioReport>& survey) const;
+    void discount(Instant now, std::vector<RadioReport>& survey, bool is_for_a_patch) const;
     /// A whole plan is being made for the region, for whatever reason. It avoids noise, and with that lost links.
     void on_whole_plan(Instant now, const Region& region);
 
@@ -47,6 +47,7 @@ private:
         /// Of a small region. Only a whole plan leaves a jammed channel, so that must not wait for minutes.
         Backoff plans_for_noise{16s, 1};
         Instant patched_at = Instant::min();
+        Instant wholly_patched_at = Instant::min();  ///< With air to spare, and so for rescued devices too.
     };
 
     void on_newcomer(Instant now, Address device, const DeviceReport& report);
@@ -55,7 +56,8 @@ private:
     [[nodiscard]] bool has_help_coming(Instant now, Address device) const;
     void place_newcomers(Instant now, std::vector<Need>& needs);
     [[nodiscard]] bool belongs_to(Instant now, const Region& region, Address device) const;
-    void take_patch(Instant now, Pace& pace, Need& need);
+    [[nodiscard]] Step step_for(Instant now, const Region& region, const Pace& pace) const;
+    void take_patch(Instant now, const Region& region, Pace& pace, Need& need);
 
     PlantView& view_;
     Strays strays_{view_};

@@ -140,7 +140,7 @@ std::optional<PlanUpdate> Issuer::run(Instant now) const {
     if (has_change) {
         const auto has_no_plan = [&](const Part& part) { return part.parent && !view_.has_a_plan(part.node); };
         change.is_urgent |= std::ranges::count_if(update.parts, has_no_plan) * urgent_share > std::ssize(update.parts);
-        plan_notice(view_, change, update.parts);
+        plan_notice(now, view_, change, update.parts);
         // The last standby plan stays, since it may be needed before this one has been delivered.
         int surplus = static_cast<int>(std::ranges::count(layout.changes, change.absent, &Change::absent));
         surplus -= change.absent ? 1 : 0;

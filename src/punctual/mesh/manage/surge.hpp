@@ -17,16 +17,23 @@ public:
         const double rate = traffic_.at(now);
         const Duration memory = rate > usual_ ? rising_memory : falling_memory;
         const double weight = to_ms(std::min<Duration>(now - std::exchange(heard_at_, now), 1s)) / to_ms(memory);
-        usual_ = std::lerp(usual_, rate, now < began_at_ + warming_up ? 1 : weight);
+        usual_ = now < began_at_ + warming_up ? rate / first_ratio_ : std::lerp(usual_, rate, weight);
+    }
+
+    /// Another plan gives the gateway other devices, so the usual level is learnt anew. An alarm goes on meanwhile.
+    void on_new_plan(Instant now) {
+        first_ratio_ = at(now) > 0 ? ratio(now) : 1;
+        began_at_ = never;
     }
 
     /// From 0 in usual traffic to 1.
     [[nodiscard]] double at(Instant now) const {
-        const double ratio = usual_ > 0 ? traffic_.at(now) / usual_ : 0;
-        return std::clamp((ratio - least_ratio) / (full_ratio - least_ratio), 0.0, 1.0);
+        return std::clamp((ratio(now) - least_ratio) / (full_ratio - least_ratio), 0.0, 1.0);
     }
 
 private:
+    [[nodiscard]] double ratio(Instant now) const { return usual_ > 0 ? traffic_.at(now) / usual_ : 0; }
+
     /// Flows are still starting for this long after the first frame.
     static constexpr Duration warming_up = 8s;
     /// An alarm that outlasts the first of these has become usual.
@@ -37,6 +44,7 @@ private:
 
     FadingRate traffic_{1s};
     double usual_ = 0;
+    double first_ratio_ = 1;
     Instant began_at_ = never;
     Instant heard_at_;
 };
