@@ -167,7 +167,7 @@ public:
         if (kind_of(reception.frame) == FrameKind::clock) return sender.on_answer(reception);
         DataFrame data;
         const std::optional<HopGuard::Opened> opened = guard.open(reception, data);
-        sender.on_received(radio, reception, opened && data.asks_clock);
+        sender.on_received(radio, reception, opened && data.asks_clock && !data.has_only_parcels());
         if (!opened) {
             // It may be anyone's. If it was a neighbour's, the gap in its numbers will show that.
             return acknowledger.on_refused(now, radio);

@@ -281,7 +281,7 @@ void Sender::send(Instant now, const Slot& slot) {
     DataFrame data{.list = {.last_hop = link.plan.gateway.has_value()}};
     Packer packer(data, slot.body_bytes);
     if (!has_clock) {
-        parcels_.pack(slot, packer);
+        if (!errands_.should_ask(now, slot, false)) parcels_.pack(slot, packer);
     } else if (link.goes_down()) {
         downward_.pack(now, slot, packer, parcels_, watch_);
     } else {
@@ -289,12 +289,12 @@ void Sender::send(Instant now, const Slot& slot) {
     }
     const bool is_empty = data.list.messages.empty() && data.parcels.empty();
     Try sent{.slot = slot, .neighbour = neighbour, .is_errand = is_errand};
-    sent.asks_clock = errands_.should_ask(now, slot, !data.list.messages.empty());
+    sent.asks_clock = !data.has_only_parcels() && errands_.should_ask(now, slot, !data.list.messages.empty());
     sent.is_probe = errands_.probes(&link);
     if (is_errand || sent.asks_clock) errands_.reconsider();
     const bool keeps_alive = slot.appointed && (!link.is_broken() || now >= link.retry_at() || sent.is_probe);
     if (is_empty && !sent.asks_clock && !(has_clock && (keeps_alive || is_errand))) return;
-    // Without the neighbour's clock, only a question can be sealed. Nobody need listen for its answer.
+    // Without the neighbour's clock, only a question can be sealed. One that has parcels gets no answer.
     data.asks_clock = sent.asks_clock || !has_clock;
 
     LinkChannel channel;

@@ -18,6 +18,8 @@ struct DataFrame {
 
     /// Such a frame is for a receiver whose clock is not known, so nothing ties it to the present.
     [[nodiscard]] bool only_asks_clock() const { return asks_clock && list.messages.empty(); }
+    /// Such a frame gets no answer, which would meet the next parcel in the same window.
+    [[nodiscard]] bool has_only_parcels() const { return !parcels.empty() && list.messages.empty(); }
 };
 
 inline constexpr std::size_t frame_clock_bits = 7;
