@@ -24,6 +24,7 @@ The cost is a second client of the gateways, which reads every row again.
 A broker answers an UNSUBSCRIBE in its turn, which the plain bridge already used as a probe. Here one follows each batch, and the next batch waits for the answer. So a broken connection leaves one batch in doubt, however long the broker had been frozen, and a narrow link paces the bridge.
 
 A host can die unseen for 1.5 times its keep-alive, while the broker goes on answering. The node keeps a bookmark for each second, and goes back 45 s when it hears the host's will, or a new session of the host that no death came before. A host that takes its leave gives a later timestamp than its birth's, and then nothing is repeated.
+A wrong guess was that a will always means a dead host. mosquitto sends every will as it shuts down, so a planned restart of the broker repeated all of the last 45 s. The node now probes once more after a will, and goes back only if the broker answers.
 A request for a rebirth does not go back: any host may ask at any time, and one that is overloaded would get more load for it.
 
 ## Smaller decisions
@@ -65,4 +66,5 @@ A model that had not written this used it from the manual for about five minutes
 
 - A broker that discards a message after it has read it, for an access rule or a slow host, still answers the probe. Subscribing to its own data would show the first, at twice the traffic.
 - A repeat's timestamp is the gateways', and the live one's the bridge's, so only `serial` shows that they are one row.
+- A birth must cross the link within the keep-alive's 10 s, which for Marrowind takes about 0.5 Mbit/s. That is calculated, and was not tried.
 - It knows one broker, and does not walk a list of them.

@@ -177,12 +177,24 @@ TEST_F(SparkplugNode, AHostsWillOrNewSessionBringsTheLastSecondsAgain) {
         turn();
         const auto sent = static_cast<int>(plant.stored.size());
         host_says(!is_will, is_will ? 100 : 101);
+        turn();
         connect();
         const std::vector<int> again = heard_times(2);
         EXPECT_THAT(heard_times(0), IsEmpty());
         EXPECT_THAT(std::ranges::count_if(again, [&](int serial) { return serial >= sent - 1000; }),
                     testing::AllOf(testing::Ge(249), testing::Le(300)));
     }
+}
+
+TEST_F(SparkplugNode, AWillFromABrokerThatIsShuttingDownBringsNothingAgain) {
+    connect();
+    run(20s);
+    turn();
+    host_says(false, 100);
+    node.on_disconnected();
+    run(1s);
+    connect(101);
+    EXPECT_EQ(heard_times(1).size(), plant.stored.size());
 }
 
 TEST_F(SparkplugNode, HistoryComesNoFasterThanItsLimit) {

@@ -137,6 +137,16 @@ class Sparkplug(ServingTest):
         self.assertEqual(self.host.declared[PRESSURE]["properties"]["engHigh"]["value"], 20)
         self.assertEqual(self.repeats(), in_doubt)
 
+    def test_a_broker_that_shuts_down_sends_the_hosts_will_and_yet_little_is_repeated(self) -> None:
+        self.start_bridge()
+        self.await_stored(3 * LARGEST_BATCH)
+        self.finish(self.broker, interrupt=True)
+        self.await_stored(10)
+        self.host.die()
+        start_mosquitto(self, self.scratch, self.port)
+        self.host.connect()
+        self.assertLessEqual(self.repeats(), LARGEST_BATCH)
+
     def test_history_fills_the_gap_of_a_planned_stop_of_the_host_or_the_bridge(self) -> None:
         bridge = self.start_bridge()
         self.host.publish(STATE, self.host.state(False, self.host.since - 1).encode())

@@ -78,8 +78,22 @@ void EdgeNode::on_disconnected() {
     driver_.follow(std::nullopt);
 }
 
+void EdgeNode::hang_up() {
+    on_disconnected();
+    driver_.hang_up();
+}
+
+void EdgeNode::await_answer() {
+    unanswered_since_ = port_.now();
+    driver_.probe();
+}
+
 void EdgeNode::on_answer() {
     if (!unanswered_since_) return;
+    if (phase_ == Phase::lost_host) {
+        sent_.rewind(port_.now());
+        return hang_up();
+    }
     const Duration took = port_.now() - *std::exchange(unanswered_since_, std::nullopt);
     most_rows_ = std::clamp(took > slow_answer ? most_rows_ / 2 : most_rows_ + fewest_rows, fewest_rows, largest_rows);
     sent_.confirm(port_.now());
@@ -93,16 +107,18 @@ bool EdgeNode::on_host_state(const std::string& text) {
     const bool is_online = state["online"];
     const std::uint64_t since = state["timestamp"];
     // The will of an earlier session may come after the birth of a later one.
-    if (phase_ == Phase::disconnected || since < host_since_) return true;
+    if (phase_ == Phase::disconnected || phase_ == Phase::lost_host || since < host_since_) return true;
     const bool is_same_session = std::exchange(host_since_, since) == since;
     if (!is_born()) {
         phase_ = is_online ? Phase::unborn : Phase::awaiting_host;
-    } else if (!is_online || !is_same_session) {
-        // A will has its session's timestamp. A host that takes its leave gives the present time, and has missed
+    } else if (!is_online && is_same_session) {
+        phase_ = Phase::lost_host;
+        if (!unanswered_since_) await_answer();
+    } else if (!is_same_session) {
+        // Only a will has its session's timestamp. A host that takes its leave gives a later one, and has missed
         // nothing.
-        if (is_online || is_same_session) sent_.rewind(port_.now());
-        on_disconnected();
-        driver_.hang_up();
+        if (is_online) sent_.rewind(port_.now());
+        hang_up();
     }
     return true;
 }
@@ -132,8 +148,7 @@ void EdgeNode::poll() {
         if (!add_history(std::min(most_rows_, paced), batch) && batch.empty()) return;
         publish_data(std::move(batch));
     }
-    unanswered_since_ = now;
-    driver_.probe();
+    await_answer();
 }
 
 void EdgeNode::publish_birth() {

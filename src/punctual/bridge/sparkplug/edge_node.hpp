@@ -79,7 +79,15 @@ public:
     static std::string death_certificate(UtcTime time, std::uint8_t session);
 
 private:
-    enum class Phase : std::uint8_t { disconnected, awaiting_host, unborn, born };
+    enum class Phase : std::uint8_t {
+        disconnected,
+        awaiting_host,
+        unborn,
+        born,
+        /// The host's will has come. A broker that shuts down sends that too, though the host has missed nothing. So
+        /// the host counts as dead only once the broker has answered again.
+        lost_host,
+    };
     /// What hosts have last been told of a flow.
     struct Shown {
         Datum datum;
@@ -92,6 +100,8 @@ private:
     void on_status(const FlowStatus& status) override;
     void on_directory(const Directory& directory) override;
 
+    void hang_up();
+    void await_answer();
     void publish_birth();
     void publish_data(std::vector<Metric> batch);
     void add_statuses(std::vector<Metric>& batch);
