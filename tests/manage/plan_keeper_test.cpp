@@ -93,6 +93,15 @@ TEST_F(APlanKeeper, KnowsThatItLacksAPartUnlessTheNoticeIsAnotherRegions) {
     EXPECT_TRUE(keeper.lacks_a_part() && keeper.has_parcel());
 }
 
+TEST_F(APlanKeeper, FollowsTheNoticeOfAnAnnexedCellOnlyIfItHasAPartInThat) {
+    const Parcel notice = parcel_of({.edition = 2, .start_cycle = 110, .annexes = true});
+    keeper.take_notice(100, notice);
+    EXPECT_FALSE(keeper.lacks_a_part() || keeper.has_parcel());
+    store(2, hop_key);
+    keeper.take_notice(100, notice);
+    EXPECT_EQ(keeper.running(), 2);
+}
+
 TEST_F(APlanKeeper, TakesNoNoticeUnderAHopKeyThatHasBeenReplaced) {
     store(2, hop_key, gateway);
     store(3, Key{4});

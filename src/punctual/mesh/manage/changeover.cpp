@@ -54,6 +54,14 @@ std::int64_t notice_lead(const Change& change, std::size_t devices, std::size_t 
     return std::lround(2 + 0.6 * std::sqrt(crowd) + 0.5 * static_cast<double>(depth)) * (change.is_urgent ? 1 : 2);
 }
 
+/// Standby plans that count on the annexed devices are void.
+void take_devices(const Region& annexed, const Lists& lists, Layout& layout) {
+    for (const Address device : annexed.members.devices) keep_in_one_region(device, annexed.name, lists, layout);
+    std::erase_if(layout.changes, [](const Change& change) {
+        return std::ranges::count(change.regions, Tag{0}, &Region::flows_digest) > 0;
+    });
+}
+
 /// The notice is brought to each cut-off subtree in so many places. Each costs a parcel that contends.
 constexpr int entries_for_a_subtree = 3;
 
@@ -77,11 +85,14 @@ void plan_notice(Instant now, const PlantView& view, const Change& change, std::
     std::map<Address, std::optional<Address>> old_parents;
     std::map<Address, const Part*> old_parts;
     for (const Region& region : view.deployment.layout().standing()) {
-        for (const Address device : change.replaces.empty() ? std::vector<Address>() : region.members.devices) {
+        if (change.replaces.empty() && !change.annexes) break;
+        for (const Address device : region.members.devices) {
             const Part* part = old_parts[device] = view.deployment.find(region.planned, device);
             const Address parent = part != nullptr ? part->parent.value_or(broadcast) : broadcast;
             const bool lives = view.is_ready(parent) || std::ranges::binary_search(view.lists.devices, parent);
-            if (lives && parent != change.absent && !view.is_parted(now, device, parent)) old_parents[device] = parent;
+            const bool stays_behind = change.annexes && !change.regions.front().members.contains(parent);
+            if (lives && parent != change.absent && !stays_behind && !view.is_parted(now, device, parent))
+                old_parents[device] = parent;
         }
     }
     std::map<Address, Part*> own;
@@ -146,14 +157,11 @@ Changeover::Progress Changeover::progress_of(Instant now, const Change& change) 
 }
 
 bool Changeover::would_overload(const Change& standby) const {
-    const auto load_of = [&](Address gateway) {
-        return view_.loads.contains(gateway) ? view_.loads.at(gateway).percent : 0;
-    };
-    std::size_t load = load_of(standby.absent.value());
+    std::size_t load = view_.load_of(standby.absent.value());
     std::size_t radios = 0;
     for (const Region& region : standby.regions) {
         for (const PlannedGateway& gateway : region.members.gateways) {
-            load += load_of(gateway.address);
+            load += view_.load_of(gateway.address);
             radios += gateway.radios;
         }
     }
@@ -285,10 +293,12 @@ std::optional<Layout> Changeover::review(Instant now, bool is_planning) {
         const double enough = change.absent ? enough_for_a_standby : nearly_all;
         if (static_cast<double>(progress.carried) >= enough * static_cast<double>(progress.devices))
             watch.nearly_all_at = std::min(watch.nearly_all_at, now);
-        // The last parts of a large plan may take tens of seconds over the trunks that it is to relieve.
-        if (change.is_urgent && !layout.regions.empty() && progress.devices > small_plant &&
+        // The last parts of a large plan may take tens of seconds over the trunks that it is to relieve. Those of an
+        // annexed cell come quicker once it runs.
+        const int last_wait = change.annexes ? urgent_patience : patience;
+        if (change.is_urgent && !layout.regions.empty() && (progress.devices > small_plant || change.annexes) &&
             static_cast<double>(progress.carried) >= enough_for_a_standby * static_cast<double>(progress.devices))
-            watch.nearly_all_at = std::min(watch.nearly_all_at, now + patience * Timing(view_.hardware).cycle());
+            watch.nearly_all_at = std::min(watch.nearly_all_at, now + last_wait * Timing(view_.hardware).cycle());
         // Devices that have restarted don't know which plan to go back to.
         const bool is_forgotten = change.kind == Change::Kind::comeback && watch.nearly_all_at == never;
         const bool is_dropped = is_forgotten || is_overtaken(now, change);
@@ -317,6 +327,7 @@ std::optional<Layout> Changeover::review(Instant now, bool is_planning) {
         const std::int64_t lead = notice_lead(change, progress.devices, progress.depth) * (has_time ? 2 : 1);
         is_dropped ? void(next.changes.erase(next.changes.begin() + static_cast<std::ptrdiff_t>(place)))
                    : next.apply(place, view_.cycle_at(now) + lead);
+        if (change.annexes && !is_dropped) take_devices(next.regions.back(), view_.lists, next);
         return next;
     }
     return std::nullopt;

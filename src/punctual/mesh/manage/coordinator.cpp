@@ -264,7 +264,7 @@ void Coordinator::follow_layout(Instant now) {
         if (std::exchange(acting_->followed, notice) != notice && view_.cycle_at(now) <= notice.start_cycle)
             keeper.pass_on(notice, layout.hop_key.key);
         keeper.start(own->version, std::max(notice.start_cycle, view_.cycle_at(now)));
-        if (std::optional<Assignment> assignment = keeper.take_assignment()) runner_.adopt(now, std::move(*assignment));
+        adopt_own_part(now, layout.regions[*place]);
     } else if (!place && (is_awaited || keeper.running())) {
         // A gateway that gives up its cell serves it until the next plan starts, and tells it of that start.
         const auto last =
@@ -280,6 +280,22 @@ void Coordinator::follow_layout(Instant now) {
     }
     runner_.expect(keeper.expected_neighbours());
     while (keeper.has_parcel()) joining_.send(now, keeper.take_parcel());
+}
+
+/// A gateway keeps its part when another annexes some of its devices, but for the routes to those.
+void Coordinator::adopt_own_part(Instant now, const Region& own) {
+    const Notice& latest = view_.deployment.layout().regions.back().notice;
+    const bool cedes = latest.annexes && latest != own.notice && std::exchange(acting_->ceded_to, latest) != latest;
+    if (cedes) acting_->keeper.hand_over_again();
+    std::optional<Assignment> assignment = acting_->keeper.take_assignment();
+    if (!assignment) return;
+    std::erase_if(assignment->plan.routes, [&](const CommandRoute& route) {
+        const FlowSpec* valve = view_.host.find_flow(route.flow);
+        return valve != nullptr && view_.deployment.region_of(valve->device) && !own.members.contains(valve->device);
+    });
+    const NetworkTime annexed_at{latest.start_cycle * Timing(view_.hardware).cycle()};
+    if (cedes) assignment->starts_at = std::max(assignment->starts_at, annexed_at);
+    runner_.adopt(now, std::move(*assignment));
 }
 
 void Coordinator::learn_holding(Instant now, const Report& report, const DeviceReport& contents) {

@@ -174,6 +174,7 @@ private:
         std::map<Address, NetworkTime> news_sent_at;
         FalseStart false_start;
         FlapDamping flaps;
+        std::optional<Notice> ceded_to;  ///< The last by which another gateway has annexed a cell.
     };
 
     void follow_epoch(Instant now);
@@ -204,6 +205,7 @@ private:
     /// Merges it, but keeps the cells that are running here and that its issuer has given up for lost.
     void merge(Instant now, const PlanUpdate& update);
     void follow_layout(Instant now);
+    void adopt_own_part(Instant now, const Region& own);
     void learn(Instant now, const between_gateways::Report& report, bool is_from_a_peer = false);
     void fulfil_order(Address asker, Dispatcher::Ticket ticket, PlanOrder order);
     template <class Result>

@@ -172,9 +172,11 @@ void Courier::list_deliveries(Instant now) {
     for (const Change& change : view_.deployment.layout().changes) {
         if (change.kind == Change::Kind::comeback || !view_.deployment.layout().allows(change)) continue;
         if (change.kind == Change::Kind::next && !view_.wants(change)) continue;
+        // The gateways that an annexed cell is to relieve only help, in case the idle one can't reach a device.
+        const bool is_urgent_here = change.is_urgent && !(change.annexes && view_.deployment.region_of(view_.self));
         const Need need = !view_.wants(change) ? standing_by
                           : change.absent      ? fallback
-                          : change.is_urgent   ? urgent
+                          : is_urgent_here     ? urgent
                                                : next;
         for (const Region& region : change.regions) list(region, need);
     }

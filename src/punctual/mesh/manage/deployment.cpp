@@ -55,14 +55,14 @@ void Layout::apply(std::size_t place, std::int64_t start_cycle) {
         return true;
     });
     for (const Region& region : change.regions) {
-        regions.emplace_back(region).notice = {change.edition, start_cycle, change.kind == comeback};
+        regions.emplace_back(region).notice = {change.edition, start_cycle, change.kind == comeback, change.annexes};
         undoing.replaces.push_back(region.name);
     }
     undoing.is_urgent |= count_devices(undoing.regions) > count_devices(change.regions);
     hop_key = change.hop_key;
     std::erase_if(changes, [&](const Change& other) {
         const bool overlaps = std::ranges::any_of(other.replaces, [&](const auto& name) { return change.ends(name); });
-        if (other.hop_key != hop_key || other.absent == change.absent) return true;
+        if (other.hop_key != hop_key || other.absent == change.absent || other.annexes) return true;
         if (change.kind != next) return other.kind == next && overlaps;
         return other.kind == comeback ? overlaps : !allows(other);
     });

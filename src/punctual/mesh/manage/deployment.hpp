@@ -59,10 +59,11 @@ struct Change {
     HopKey hop_key;
     std::vector<RegionName> replaces;
     std::vector<Region> regions;
+    bool annexes = false;  ///< It replaces none. Its one region takes its devices from those in force.
 
     static auto fields(auto& self) {
-        return std::tie(self.kind, self.absent, self.is_urgent, self.edition, self.hop_key, self.replaces,
-                        self.regions);
+        return std::tie(self.kind, self.absent, self.is_urgent, self.edition, self.hop_key, self.replaces, self.regions,
+                        self.annexes);
     }
     [[nodiscard]] bool ends(const RegionName& region) const { return std::ranges::count(replaces, region) > 0; }
 };

@@ -19,6 +19,8 @@ constexpr Duration patience_with_a_return = 1s;
 constexpr int reports_quiet = 20;
 /// In cycles: the longest wait for a cold start's reports after the last has set out.
 constexpr int reports_journey = 150;
+/// Of one radio's time. While no gateway has this load, whole plans arrive quickly and harm no flow.
+constexpr std::size_t least_percent_to_annex = 25;
 constexpr Duration rest_after_unsound_plan = 2s;
 /// A whole plan or a hop key that is made without a gateway strands the devices that only it can reach, which then take
 /// 10 s to find again. So those wait this long for it. Gateways refuse a revoked device's messages meanwhile.
@@ -31,6 +33,7 @@ Dispatcher::Dispatcher(PlantView& view, Ports ports)
 
 void Dispatcher::on_gateways(Instant now) {
     ready_since_ = now;
+    has_tried_annexing_ = false;
     // Another gateway may have let the lists go by while it was the first.
     lists_changed_ = true;
     rounds_.clear();
@@ -109,11 +112,41 @@ void Dispatcher::review(Instant now, Instant reports_end) {
         return ports_.issue(now, {std::move(*next)});
     }
     if (is_planning(std::nullopt) || now < rests_until_) return;
-    if (layout.version == 0 ? has_all_reports(now, reports_end) : needs_new_regions(now) || repairs_.take_redraw(now))
-        return redraw(now, layout.regions, {gateways_to_plan(), view_.lists.devices}, std::nullopt);
+    if (layout.version == 0 ? has_all_reports(now, reports_end) : needs_new_regions(now) || repairs_.take_redraw(now)) {
+        if (!begin_annexing(now)) redraw(now, layout.regions, {gateways_to_plan(), view_.lists.devices}, std::nullopt);
+        return;
+    }
     const auto can_run = [&](const Region& region) { return view_.can_run(region); };
     if (!std::ranges::all_of(layout.regions, can_run)) return;
     if (layout.regions.empty() || (!begin_jobs(now) && !view_.is_changing())) begin_standbys(now);
+}
+
+bool Dispatcher::begin_annexing(Instant now) {
+    const std::vector<Region>& regions = view_.deployment.layout().regions;
+    const auto can_run = [&](const Region& region) { return view_.can_run(region); };
+    const auto small = [&](const Region& region) { return is_small(view_, region); };
+    const auto is_busy = [&](const PlannedGateway& gateway) {
+        return view_.load_of(gateway.address) >= least_percent_to_annex;
+    };
+    std::vector<PlannedGateway> idle = view_.ready;
+    std::erase_if(idle, [&](const PlannedGateway& gateway) { return view_.deployment.region_of(gateway.address); });
+    if (idle.size() != 1 || view_.lists.changing || view_.is_changing() || !std::ranges::all_of(regions, can_run) ||
+        std::ranges::all_of(regions, small) || std::ranges::none_of(view_.ready, is_busy) ||
+        std::exchange(has_tried_annexing_, true))
+        return false;
+    Round& round = begin_round(now);
+    PlanOrder order = order_for(now, round, {view_.ready, view_.lists.devices}, Work::annex);
+    order.annexer = idle.front();
+    for (const Address node : view_.lists.nodes) {
+        if (const Part* part = view_.deployment.find(node))
+            order.running.push_back({node, part->parent, part->assignment.plan});
+    }
+    const Region region{
+        .members = {idle}, .channels = order.channels, .ordered_at = view_.time.mapping.to_network(now)};
+    round.jobs = {{region, Work::annex, true, std::nullopt, idle.front().address}};
+    repairs_.put_off_redraw(now);
+    ports_.order(idle.front().address, {round.id, 0}, std::move(order));
+    return true;
 }
 
 bool Dispatcher::begin_jobs(Instant now) {

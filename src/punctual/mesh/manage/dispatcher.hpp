@@ -62,6 +62,8 @@ private:
     /// Those that are to have cells.
     [[nodiscard]] std::vector<PlannedGateway> gateways_to_plan() const;
     [[nodiscard]] bool needs_new_regions(Instant now) const;
+    /// False unless the plans in force lack just one gateway, and whole new ones would be long on their way.
+    bool begin_annexing(Instant now);
     bool begin_jobs(Instant now);
     /// True while a patch is being made that the next whole plan must wait for.
     bool mend_next_plan(Instant now);
@@ -87,6 +89,7 @@ private:
     Repairs repairs_;
     bool awaits_urgent_plan_ = false;  ///< If that is overtaken on its way, the one that replaces it is urgent too.
     bool lists_changed_ = true;
+    bool has_tried_annexing_ = false;  ///< Since the gateways last changed.
     std::vector<Address> stranded_;
     std::map<std::uint64_t, Round> rounds_;  ///< All but one at most make standby plans.
     std::uint64_t last_round_ = 0;

@@ -276,6 +276,9 @@ bool is_explained(Instant now, const PlantView& view, Address node, const Device
     const Part* part = view.deployment.find(node);
     // The links of an outdated part break by themselves.
     if (part == nullptr || (report.held != part->version && neighbour != part->parent)) return true;
+    // The neighbour has been annexed, with all that needed this link.
+    const std::optional<std::size_t> far_region = view.deployment.region_of(neighbour);
+    if (neighbour != part->parent && far_region && far_region != view.deployment.region_of(node)) return true;
     // A neighbour that is silent may be dead, and will then never have its patch.
     const Part* other = view.deployment.find(neighbour);
     const bool awaits_patch = other != nullptr && other->parent && other->assignment.patches && !view.holds(*other) &&

@@ -11,6 +11,8 @@ constexpr std::size_t edition_bytes = bytes_for(plan_version_bits);
 /// The low end of the start. The tag covers all of it.
 using ShortCycle = std::int16_t;
 constexpr std::size_t notice_bytes = edition_bytes + sizeof(ShortCycle) + 1 + tag_bytes;
+constexpr std::uint64_t ends_flag = 1;
+constexpr std::uint64_t annexes_flag = 2;
 static_assert(notice_bytes == SealedNotice::static_capacity);
 
 /// A node that hears a notice late keeps its old links for this long, since they lead to those that are later still.
@@ -187,7 +189,7 @@ decltype(Parcel::sealed) PlanKeeper::seal(const Notice& notice, const Key& hop_k
     decltype(Parcel::sealed) bytes;
     put_uint(bytes, notice.edition, edition_bytes);
     put_uint(bytes, static_cast<std::uint64_t>(notice.start_cycle), sizeof(ShortCycle));
-    put_uint(bytes, notice.ends ? 1 : 0, 1);
+    put_uint(bytes, (notice.ends ? ends_flag : 0) | (notice.annexes ? annexes_flag : 0), 1);
     Buffer covered = encoded(notice);
     covered.insert(covered.begin(), 'n');
     put_uint(covered, number(epoch_), sizeof(Epoch));
@@ -198,9 +200,12 @@ decltype(Parcel::sealed) PlanKeeper::seal(const Notice& notice, const Key& hop_k
 bool PlanKeeper::take_notice(std::int64_t cycle, const Parcel& parcel) {
     if (parcel.sealed.size() != notice_bytes) return false;
     ByteReader in(view(parcel.sealed));
-    const Notice notice{in.take_uint(edition_bytes),
-                        cycle + static_cast<ShortCycle>(in.take_uint(sizeof(ShortCycle)) - cycle),
-                        in.take_uint(1) != 0};
+    Notice notice{in.take_uint(edition_bytes),
+                  cycle + static_cast<ShortCycle>(in.take_uint(sizeof(ShortCycle)) - cycle)};
+    const std::uint64_t flags = in.take_uint(1);
+    notice.ends = (flags & ends_flag) != 0;
+    notice.annexes = (flags & annexes_flag) != 0;
+    if (notice.annexes && !held_.contains(notice.edition)) return false;
     const Held* keyed = held_.contains(notice.edition) || parcel.is_overheard ? find(notice.edition) : find(running_);
     if (keyed == nullptr || seal(notice, keyed->hop_key) != parcel.sealed) return false;
     if (keyed->hop_key != hop_key_) {

@@ -12,9 +12,10 @@ namespace punctual::mesh {
 struct Notice {
     Edition edition = 0;
     std::int64_t start_cycle = 0;
-    bool ends = false;  ///< The edition is a standby plan, and each node goes back to what it ran before.
+    bool ends = false;     ///< The edition is a standby plan, and each node goes back to what it ran before.
+    bool annexes = false;  ///< The edition takes some devices from their regions. The others ignore the notice.
 
-    static auto fields(auto& self) { return std::tie(self.edition, self.start_cycle, self.ends); }
+    static auto fields(auto& self) { return std::tie(self.edition, self.start_cycle, self.ends, self.annexes); }
     bool operator==(const Notice&) const = default;
 };
 

@@ -85,11 +85,13 @@ Computed<std::vector<EncodedPlan>> fulfil(const PlanOrder& order, const Hardware
     task.progress = progress;
     const Plan running = decode_all(order.running, hardware);
     if (!running.empty()) add_vanished_links(running, task.survey);
-    const auto [plan, work] = order.is_first ? plan_sound_part(task, make_plan) : plan_all_or_none(task, running);
+    const auto [plan, work] = order.annexer    ? annex_cell(task, *order.annexer, running)
+                              : order.is_first ? plan_sound_part(task, make_plan)
+                                               : plan_all_or_none(task, running);
     Computed<std::vector<EncodedPlan>> parts{.work = work + packing};
     for (const NodePlan& node : plan) {
         const auto old = std::ranges::lower_bound(running, node.node, {}, &NodePlan::node);
-        if (old != running.end() && has_same_slots(*old, node)) {
+        if (old != running.end() && !order.annexer && has_same_slots(*old, node)) {
             parts.result.push_back(order.running[old - running.begin()]);
             continue;
         }

@@ -49,9 +49,12 @@ struct PlanOrder {
     std::vector<Channel> channels;  ///< If there are any, they take the place of the hardware's.
     /// No plan runs yet, so one for some of the devices is better than none.
     bool is_first = false;
+    /// A gateway that `running` lacks. The result is then only a cell for it, as `annex_cell` gives.
+    std::optional<PlannedGateway> annexer;
 
     static auto fields(auto& self) {
-        return std::tie(self.members, self.flows, self.survey, self.running, self.channels, self.is_first);
+        return std::tie(self.members, self.flows, self.survey, self.running, self.channels, self.is_first,
+                        self.annexer);
     }
 };
 

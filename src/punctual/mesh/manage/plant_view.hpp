@@ -97,6 +97,10 @@ struct PlantView {
     [[nodiscard]] Instant dead_since(Address relay) const;
     /// Whether the device has told that it has lost this parent, or the parent is dead.
     [[nodiscard]] bool is_parted(Instant now, Address device, Address parent) const;
+    /// In percent of one radio's time.
+    [[nodiscard]] std::size_t load_of(Address gateway) const {
+        return loads.contains(gateway) ? loads.at(gateway).percent : 0;
+    }
     [[nodiscard]] bool is_ready(Address gateway) const;
     /// Whether all its gateways are ready.
     [[nodiscard]] bool can_run(const Region& region) const;

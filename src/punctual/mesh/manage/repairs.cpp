@@ -13,6 +13,8 @@ constexpr Duration company_patience = 2500ms;
 constexpr Duration outage_echo = 3s;
 /// More corrections of links between regions often follow the first.
 constexpr Duration redraw_wait = 7s;
+/// Few alarms last longer.
+constexpr Duration annexed_cell_life = 5min;
 /// A large region's parts are still arriving for this long after its plan has started.
 constexpr Duration time_for_stragglers = 20s;
 /// A patch is given this long to work, before a plea costs its device the plan.
@@ -99,6 +101,8 @@ void Repairs::on_changed_link(Instant now, Address one, Address other) {
         redraw_at_ = std::min(redraw_at_, now + redraw_wait);
     }
 }
+
+void Repairs::put_off_redraw(Instant now) { redraw_at_ = now + annexed_cell_life; }
 
 bool Repairs::take_redraw(Instant now) {
     if (now < redraw_at_ || view_.is_changing()) return false;

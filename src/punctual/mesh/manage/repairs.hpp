@@ -22,6 +22,8 @@ public:
     void on_correction(Instant now, const RadioReport& report);
     /// Whether the plant is to be divided anew, for such links between its regions. It takes that as done.
     bool take_redraw(Instant now);
+    /// A gateway annexes a cell. That costs less air than dividing the plant anew, but is not as good in the end.
+    void put_off_redraw(Instant now);
     /// One for each region in force. It takes them as met.
     std::vector<Need> take_needs(Instant now, bool may_plan_wholly);
     /// Likewise for a plan that is on its way. That is patched as the plan in force is, and never made again, since

@@ -29,7 +29,6 @@ private:
     void add_patch(const Job& job, PlanUpdate& update) const;
     void add_whole_plan(const Job& job, Change& change, PlanUpdate& update) const;
     void set_devices(Region& region, const std::vector<EncodedPlan>& plans) const;
-    void keep_in_one_region(Address device, const RegionName& joined, Layout& layout) const;
 
     const Round& round_;
     const PlantView& view_;
@@ -41,23 +40,6 @@ void Issuer::set_devices(Region& region, const std::vector<EncodedPlan>& plans) 
         if (plan.parent) region.members.devices.push_back(plan.node);
     }
     region.flows_digest = digest(round_.lists.flows_of(region.members.devices));
-}
-
-/// The device leaves every region that runs beside the one that it has joined, or may come to.
-void Issuer::keep_in_one_region(Address device, const RegionName& joined, Layout& layout) const {
-    for (Region& region : layout.regions) {
-        std::vector<Address>& devices = region.members.devices;
-        if (region.name == joined || !std::ranges::binary_search(devices, device)) continue;
-        const bool is_current = region.flows_digest == digest(round_.lists.flows_of(devices));
-        std::erase(devices, device);
-        if (is_current) region.flows_digest = digest(round_.lists.flows_of(devices));
-    }
-    for (Change& change : layout.changes) {
-        for (Region& region : change.regions) {
-            // As if its flows had changed, so that it is planned again.
-            if (!change.ends(joined) && std::erase(region.members.devices, device) > 0) region.flows_digest = 0;
-        }
-    }
 }
 
 void Issuer::add_patch(const Job& job, PlanUpdate& update) const {
@@ -75,7 +57,7 @@ void Issuer::add_patch(const Job& job, PlanUpdate& update) const {
     if (is_outdated) region->flows_digest = 0;
     for (const Address device : region->members.devices) {
         if (is_in_force && !std::ranges::binary_search(former, device))
-            keep_in_one_region(device, region->name, layout);
+            keep_in_one_region(device, region->name, round_.lists, layout);
     }
     for (const EncodedPlan& plan : *job.plans) {
         const Part* before = view_.deployment.find(region->planned, plan.node);
@@ -121,8 +103,9 @@ std::optional<PlanUpdate> Issuer::run(Instant now) const {
     Change change{round_.absent ? Change::Kind::standby : Change::Kind::next, round_.absent,
                   std::ranges::any_of(jobs, &Job::is_urgent), layout.version, layout.hop_key};
     for (const Region& region : round_.redrawn) change.replaces.push_back(region.name);
-    const bool may_rekey =
-        !round_.absent && (!view_.is_changing() || std::ranges::count(jobs, Work::replace, &Job::work) > 0);
+    change.annexes = std::ranges::count(jobs, Work::annex, &Job::work) > 0;
+    const bool may_rekey = !round_.absent && !change.annexes &&
+                           (!view_.is_changing() || std::ranges::count(jobs, Work::replace, &Job::work) > 0);
     const bool rekeys = may_rekey && (layout.regions.empty() || view_.needs_new_hop_key());
     if (rekeys) {
         const NodeKeys& keys = view_.host.keys();
@@ -135,7 +118,7 @@ std::optional<PlanUpdate> Issuer::run(Instant now) const {
         layout.changes.clear();
     }
     for (const Job& job : jobs)
-        rekeys || job.work == Work::replace ? add_whole_plan(job, change, update) : add_patch(job, update);
+        rekeys || job.work >= Work::replace ? add_whole_plan(job, change, update) : add_patch(job, update);
     const bool has_change = !change.replaces.empty() || !change.regions.empty();
     if (has_change) {
         const auto has_no_plan = [&](const Part& part) { return part.parent && !view_.has_a_plan(part.node); };
@@ -153,6 +136,22 @@ std::optional<PlanUpdate> Issuer::run(Instant now) const {
 }  // namespace
 
 Tag digest(const std::vector<FlowSpec>& flows) { return CmacKey(Key{}).tag(encoded(flows)); }
+
+void keep_in_one_region(Address device, const RegionName& joined, const Lists& lists, Layout& layout) {
+    for (Region& region : layout.regions) {
+        std::vector<Address>& devices = region.members.devices;
+        if (region.name == joined || !std::ranges::binary_search(devices, device)) continue;
+        const bool is_current = region.flows_digest == digest(lists.flows_of(devices));
+        std::erase(devices, device);
+        if (is_current) region.flows_digest = digest(lists.flows_of(devices));
+    }
+    for (Change& change : layout.changes) {
+        for (Region& region : change.regions) {
+            // As if its flows had changed, so that it is planned again.
+            if (!change.ends(joined) && std::erase(region.members.devices, device) > 0) region.flows_digest = 0;
+        }
+    }
+}
 
 bool Round::is_complete() const {
     return std::ranges::all_of(jobs, [](const Job& job) { return job.work == Work::none || job.plans; });

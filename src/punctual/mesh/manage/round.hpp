@@ -10,12 +10,16 @@ namespace punctual::mesh {
 /// Tells whether a region's flows have changed.
 Tag digest(const std::vector<FlowSpec>& flows);
 
+/// The device leaves every region that runs beside the one that it has joined, or may come to.
+void keep_in_one_region(Address device, const RegionName& joined, const Lists& lists, Layout& layout);
+
 /// The plans that are ordered together, and issued together once all have been made.
 struct Round {
     enum class Work : std::uint8_t {
         none,
         extend,   ///< A patch, whose parts each start as they arrive.
         replace,  ///< A whole plan, which starts by a notice.
+        annex,    ///< A new region for one gateway, as in `Change::annexes`.
     };
     struct Job {
         Region region;

@@ -135,6 +135,9 @@ std::vector<Region> Standbys::take_due(Instant now, Address gateway) {
     // A gateway that is ready and has no region is about to change them all.
     if (own == regions.end() || gateways < std::max(least_gateways, view_.ready.size())) return {};
     const Edition latest = std::ranges::max_element(regions, {}, &Region::planned)->planned;
+    // A cell is annexed in a busy plant, where standby plans would take back what that has gained.
+    const Notice& last = regions.back().notice;
+    if (last.annexes && view_.cycle_at(now - long_absence) < last.start_cycle) return {};
     if (tried_[gateway] > latest || has_one(now, gateway)) return {};
     tried_[gateway] = view_.next_version(now);
     return is_dispensable(*own, gateway) ? std::vector<Region>() : around(regions, *own);

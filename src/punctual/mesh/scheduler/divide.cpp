@@ -51,6 +51,13 @@ public:
         return {tasks(cells, regions_of(cells)), work_.total()};
     }
 
+    Computed<std::vector<Address>> devices_of(std::size_t cell) {
+        const std::vector<std::size_t> cells = balanced_cells();
+        std::vector<Address> devices = plant_.devices;
+        std::erase_if(devices, [&](Address device) { return cells[model_.find(device).value()] != cell; });
+        return {std::move(devices), work_.total()};
+    }
+
 private:
     struct Hop {
         RadioIndex to = 0;  ///< A device.
@@ -188,5 +195,9 @@ private:
 }  // namespace
 
 Computed<std::vector<PlanningTask>> divide(const PlanningTask& plant) { return Division(plant).run(); }
+
+Computed<std::vector<Address>> cell_of(const PlanningTask& plant, const PlannedGateway& gateway) {
+    return Division(plant).devices_of(std::ranges::find(plant.gateways, gateway) - plant.gateways.begin());
+}
 
 }  // namespace punctual::mesh

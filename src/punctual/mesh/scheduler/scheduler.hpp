@@ -31,6 +31,7 @@ struct PlanningTask {
     Survey survey;
     Fitted fitted;
     JobProgress progress;  ///< May be empty. It changes no result.
+    Plan beside;           ///< The parts of devices that are not to be planned. Their slots go on, and are avoided.
 };
 
 /// A result, and the time that a real core needs for it, by a count that is the same in every run.
@@ -44,12 +45,18 @@ struct Computed {
 /// that share their neighbours. Every gateway is in one, as is every device to which the survey shows a way.
 Computed<std::vector<PlanningTask>> divide(const PlanningTask& plant);
 
+/// The devices that `divide` would put nearest to this gateway, sorted.
+Computed<std::vector<Address>> cell_of(const PlanningTask& plant, const PlannedGateway& gateway);
+
 /// A device is left out if the survey shows no way to it that fits the nodes' tables.
 Computed<Plan> make_plan(const PlanningTask& region);
 
 /// Patches a running plan: it fits in the devices that the plan lacks, and goes round the links that the survey shows
 /// as lost. No slot that stays is moved, so nodes may take up their new parts at different times.
 Computed<Plan> mend_plan(const PlanningTask& region, const Plan& running);
+/// Plans a cell for a gateway that `running` lacks. The devices outside that cell keep their parts, and their ways.
+/// Empty if under half of the gateway's due can be taken from the others so.
+Computed<Plan> annex_cell(const PlanningTask& plant, const PlannedGateway& gateway, const Plan& running);
 /// Whether two parts differ only in their forecasts of the way to a gateway, so that either fits its neighbours'.
 bool has_same_slots(NodePlan one, NodePlan other);
 

@@ -1,0 +1,111 @@
+#include <algorithm>
+#include <map>
+
+#include "punctual/mesh/scheduler/scheduler.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+/// Each further plan does without the devices that the last one could not reach.
+constexpr int annexing_attempts = 4;
+
+/// Which devices can leave a running plan without cutting off one that stays.
+class Dependents {
+public:
+    Dependents(const PlanningTask& plant, const Plan& running) {
+        for (const NodePlan& part : running) {
+            if (std::ranges::binary_search(plant.devices, part.node) && !part.links.empty())
+                of_[part.links.front().neighbour].push_back(part.node);
+        }
+        for (const FlowSpec& flow : plant.flows) {
+            for (const PlannedGateway& gateway : plant.gateways) add_command_path(running, gateway.address, flow);
+        }
+    }
+
+    /// As much of `cell` as can go, with what has to follow it. Relays go if most of those are in the cell too.
+    [[nodiscard]] std::set<Address> movers(const std::vector<Address>& cell, const std::set<Address>& barred) const {
+        std::vector<std::set<Address>> groups;
+        groups.reserve(cell.size());
+        for (const Address device : cell) groups.push_back(with_followers(device));
+        std::ranges::stable_sort(groups, {}, &std::set<Address>::size);
+        std::set<Address> moved;
+        for (std::set<Address>& group : groups) {
+            std::erase_if(group, [&](Address device) { return moved.contains(device); });
+            const auto is_near = [&](Address device) { return std::ranges::binary_search(cell, device); };
+            if (2 * std::ranges::count_if(group, is_near) >= std::ssize(group) &&
+                std::ranges::none_of(group, [&](Address device) { return barred.contains(device); }))
+                moved.merge(group);
+        }
+        return moved;
+    }
+
+private:
+    void add_command_path(const Plan& running, Address node, const FlowSpec& flow) {
+        for (std::size_t hops = 0; hops < running.size(); ++hops) {
+            const auto part = std::ranges::lower_bound(running, node, {}, &NodePlan::node);
+            if (part == running.end() || part->node != node) return;
+            const auto route = std::ranges::find(part->routes, flow.id, &CommandRoute::flow);
+            if (route == part->routes.end()) return;
+            of_[node].push_back(flow.device);
+            node = route->way.next;
+        }
+    }
+
+    [[nodiscard]] std::set<Address> with_followers(Address device) const {
+        std::set<Address> all{device};
+        for (std::vector open{device}; !open.empty();) {
+            const auto followers = of_.find(open.back());
+            open.pop_back();
+            if (followers == of_.end()) continue;
+            for (const Address follower : followers->second) {
+                if (all.insert(follower).second) open.push_back(follower);
+            }
+        }
+        return all;
+    }
+
+    std::map<Address, std::vector<Address>> of_;  ///< By relay: its children, and the valves whose commands it carries.
+};
+
+/// The nodes that stay are in the task too, for their slots' sake, but no link to them delivers anything.
+PlanningTask task_beside(PlanningTask task, const Plan& running, const PlannedGateway& gateway,
+                         const std::set<Address>& movers) {
+    const auto stays = [&](Address node) { return node != gateway.address && !movers.contains(node); };
+    for (const PlannedGateway& other : task.gateways) {
+        if (other != gateway) task.devices.push_back(other.address);
+    }
+    std::ranges::sort(task.devices);
+    task.gateways = {gateway};
+    std::erase_if(task.flows, [&](const FlowSpec& flow) { return stays(flow.device); });
+    for (RadioSurvey& radio : task.survey) {
+        for (HeardLink& link : radio.heard) {
+            if (stays(radio.at.node) || stays(link.from)) link.delivery = 0;
+        }
+    }
+    std::ranges::copy_if(running, std::back_inserter(task.beside), stays, &NodePlan::node);
+    for (NodePlan& part : task.beside)
+        std::erase_if(part.links, [&](const Link& link) { return !stays(link.neighbour); });
+    return task;
+}
+
+}  // namespace
+
+Computed<Plan> annex_cell(const PlanningTask& plant, const PlannedGateway& gateway, const Plan& running) {
+    const Dependents dependents(plant, running);
+    auto [cell, work] = cell_of(plant, gateway);
+    std::set<Address> unreached;
+    for (int attempt = 0; attempt < annexing_attempts; ++attempt) {
+        std::set<Address> movers = dependents.movers(cell, unreached);
+        if (2 * movers.size() <= cell.size()) break;
+        const PlanningTask task = task_beside(plant, running, gateway, movers);
+        Computed<Plan> plan = make_plan(task);
+        plan.work = work += plan.work;
+        for (const NodePlan& part : plan.result) movers.erase(part.node);
+        if (movers.empty() && check_plan(task, plan.result).empty()) return plan;
+        if (movers.empty()) break;
+        unreached.merge(movers);
+    }
+    return {.work = work};
+}
+
+}  // namespace punctual::mesh
