@@ -44,6 +44,28 @@ The last row showed that a tighter bound was worth more than any rule for waitin
 | Windows for readings in a full gateway's gaps | 31% of their tries succeeded, since the first ring collides there. Six sites gained nothing |
 | A price on overfilling a first-ring slot of 20 from half full, for 3 from 0.7 | Planned loads became even, and measured ones did not. Four sites lost 0.03, one of them its relays for commands |
 
+## Commands that no bound fits now compete
+
+A trace of lossy `skid` showed 4,880 commands lost of 81,000. Over a third had had no try at their gateway, whose one radio for commands was busy for about 85% of the time.
+On a clean `skid`, one valve lost 40% in that way: its link lost every window to fuller frames, and then its commands no longer fitted and went last. Others were sent with 3 ms left for two hops.
+
+PROMISES.md lets such a command have any room that no promised one needs for its own bound. So now:
+
+- One that has time for 1.5 slots a hop competes by Smith's rule, as if its slack had just run out. If a link with fitting commands would then have no window in which they fit, the windows are shared in the old order.
+- One that would be late even with no wait and no failure is not sent.
+
+Each figure is one run of the whole alarm, on the same plan. The two changes were not measured apart.
+
+| | share | priority 0 | promised commands that missed |
+|---|---|---|---|
+| `skid` 101 | 99.0 → 99.7 | 98.5 → 99.7 | 85 → 74 |
+| lossy `skid` 101; 201 | 76.4 → 77.0; 66.1 → 69.6 | 75.9 → 82.7; 73.6 → 82.1 | 354 → 301; 385 → 350 |
+| `any` 101; 111 | 96.8 → 96.7; 94.3 → 94.5 | 95.5 → 96.3; 99.7 → 100 | 37 → 29; 52 → 24 |
+| lossy `any` 105; 106; 115 | 82.1 → 80.9; 72.2 → 72.1; 73.4 → 79.6 | 100 → 100; 90.4 → 89.7; 70.0 → 79.4 | 5 → 1; 47 → 47; 440 → 448 |
+| **mean difference** | **+1.2 ± 0.9** | **+3.3 ± 1.5** | **-16 ± 7** |
+
+Loops held moved by -1.7 ± 1.8 points. The table above has an earlier form of this, which gained little under the looser bound of that time.
+
 ## The cell of `works` 4 that lost its valves
 
 GW-2 has seven relays in its first ring, and about a third as many usable neighbours as the best gateway. Readings make all of them busy for 40 to 87% of the cycle.

@@ -13,19 +13,19 @@ protected:
     static constexpr Tick first_gap = 90;
     static constexpr Tick second_gap = 180;
 
-    LinkState& new_link() {
+    LinkState& new_link(const std::vector<Tick>& starts = {30, 60, 90, 120, 150, 180, 210, 240, 270, 300}) {
         Link link{.neighbour = static_cast<Address>(links_.size() + 1), .use = Link::Use::down};
-        for (Tick start = 30; start < cycle_ticks; start += 30) {
+        for (const Tick start : starts) {
             const bool is_gap = start == first_gap || start == second_gap;
             link.windows.push_back({.start = start, .clear_length = static_cast<Tick>(is_gap ? 30 : 0), .longest = 51});
         }
         return links_.emplace_back(link, std::span<const Appointment>(), clock_.timing, nullptr);
     }
-    /// Without a slack, no bound fits the command.
+    /// Without a slack, no bound fits the command, but it has hope.
     void add(LinkState& link, std::optional<Duration> slack) {
         const Queued& item =
             items_.emplace_back(Queued{.bits = 120, .message = {.kind = Kind::command, .expires = now_ + 60ms}});
-        commands_.push_back({{&link, slack ? now_ + *slack : Instant::min()}, &item, now_});
+        commands_.push_back({{&link, slack ? now_ + *slack : Instant::min(), !slack}, &item, now_});
     }
     Slot first_slot() {
         const std::array free{now_};
@@ -60,6 +60,23 @@ TEST_F(CommandSlots, ACommandPreemptsIfTheGapWouldLeaveItNoSlack) {
 TEST_F(CommandSlots, ACommandThatNoBoundFitsNeverPreempts) {
     add(new_link(), std::nullopt);
     EXPECT_EQ(start_of(first_slot()), first_gap);
+}
+
+TEST_F(CommandSlots, ACommandThatNoBoundFitsGoesBeforeOneThatCanWait) {
+    add(new_link(), 40ms);
+    LinkState& late = new_link();
+    add(late, std::nullopt);
+    EXPECT_EQ(first_slot().link, &late);
+}
+
+TEST_F(CommandSlots, ACommandThatNoBoundFitsLeavesTheWindowThatAnotherNeedsForItsBound) {
+    LinkState& late = new_link();
+    for (int command = 0; command < 3; ++command) add(late, std::nullopt);
+    LinkState& fitting = new_link({first_gap, second_gap});
+    add(fitting, 12ms);
+    const Slot slot = first_slot();
+    EXPECT_EQ(slot.link, &fitting);
+    EXPECT_EQ(start_of(slot), first_gap);
 }
 
 TEST_F(CommandSlots, AGapGoesToTheFullerFrameIfAllCanWait) {

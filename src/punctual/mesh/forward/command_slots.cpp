@@ -13,6 +13,7 @@ struct LinkLoad {
     std::size_t bits = 0;
     /// What they stand to lose by waiting: 1 for each that has just its slack in hand, and more as that runs out.
     double risk = 0;
+    int hopeful = 0;   ///< Further commands, which no bound fits but which have hope.
     double merit = 0;  ///< Of serving this link before the others.
     std::optional<Slot> slot;
 
@@ -23,9 +24,13 @@ struct LinkLoad {
 };
 using LinkLoads = boost::container::small_vector<LinkLoad, 8>;
 
+/// Whether commands that no bound fits, but that have hope, may go before those that fit.
+enum class Hopeful : std::uint8_t { compete, go_last };
+
 /// The lesser goes first.
-auto importance(const WaitingCommand& command) {
-    return std::tuple(command.item->message.is_spare(), !command.heading.fits(), class_of(command.item->rank));
+auto importance(const WaitingCommand& command, Hopeful hopeful = Hopeful::go_last) {
+    const bool competes = command.heading.fits() || (command.heading.has_hope && hopeful == Hopeful::compete);
+    return std::tuple(command.item->message.is_spare(), !competes, class_of(command.item->rank));
 }
 
 /// A gateway's radios hear each other, so two of them can't use one channel at once.
@@ -39,20 +44,32 @@ public:
     WindowSharer(Instant now, RadiosFree free, const SlotClock& clock, const Fitted::Downward& fitted, Random& random)
         : now_(now), free_(free), clock_(clock), timing_(clock.timing), fitted_(fitted), random_(random) {}
 
-    /// Each link in turn takes its best window of those that the links before it have left.
+    /// A command that no bound fits has the least time of all. So it competes, unless a link would then be left with no
+    /// window in which its commands' bounds fit.
     [[nodiscard]] LinkLoads share(std::span<const WaitingCommand> commands) const {
         LinkLoads loads = gather(commands);
-        if (loads.size() > 1) {
-            for (LinkLoad& load : loads) load.merit = merit_of(load);
-            std::ranges::stable_sort(
-                loads, {}, [](const LinkLoad& load) { return std::pair(importance(*load.first), -load.merit); });
+        if (loads.size() > 1 && std::ranges::any_of(loads, [](const LinkLoad& load) { return load.hopeful > 0; })) {
+            take_turns(loads, Hopeful::compete);
+            if (std::ranges::all_of(loads, [](const LinkLoad& load) { return load.slot || load.count == 0; }))
+                return loads;
         }
-        for (std::size_t place = 0; place < loads.size(); ++place)
-            loads[place].slot = best_slot(loads[place], {loads.data(), place});
+        take_turns(loads, Hopeful::go_last);
         return loads;
     }
 
 private:
+    /// Each link in turn takes its best window of those that the links before it have left.
+    void take_turns(LinkLoads& loads, Hopeful hopeful) const {
+        if (loads.size() > 1) {
+            for (LinkLoad& load : loads) load.merit = merit_of(load, hopeful);
+            std::ranges::stable_sort(loads, {}, [&](const LinkLoad& load) {
+                return std::pair(importance(*load.first, hopeful), -load.merit);
+            });
+        }
+        for (std::size_t place = 0; place < loads.size(); ++place)
+            loads[place].slot = best_slot(loads[place], {loads.data(), place});
+    }
+
     [[nodiscard]] double ticks_until(Instant instant) const { return to_ms(instant - now_) / to_ms(timing_.tick); }
 
     /// How many times a command's risk grows in so many ticks. The chance of a miss falls exponentially with slack.
@@ -73,6 +90,7 @@ private:
             auto load = std::ranges::find(loads, command.heading.link, &LinkLoad::link);
             if (load == loads.end()) load = loads.insert(load, {&command});
             if (order(command) < order(*load->first)) load->first = &command;
+            load->hopeful += command.heading.has_hope ? 1 : 0;
             if (!command.heading.fits()) continue;
             const Queued& item = *command.item;
             const double in_hand = item.from == broadcast ? fitted_.slack_in_hand : fitted_.relay_slack_in_hand;
@@ -84,11 +102,14 @@ private:
     }
 
     /// Smith's rule: what the link's next frame is likely to deliver, for each tick that it takes with its wait.
-    [[nodiscard]] double merit_of(const LinkLoad& load) const {
+    [[nodiscard]] double merit_of(const LinkLoad& load, Hopeful hopeful) const {
         const std::optional<Slot> slot = best_slot(load, {});
         if (!slot) return 0;
         const double ticks = ticks_until(slot->first_bit) + timing_.slot_ticks(load.frame_bytes());
-        return chance_of(*slot) * (std::max(load.count, 1) + fitted_.weight_of_risk * load.risk) / ticks;
+        // Each that no bound fits counts as one whose slack has just run out.
+        const int unfit = hopeful == Hopeful::compete ? load.hopeful : 0;
+        const double risk = load.risk + unfit * growth(fitted_.slack_in_hand);
+        return chance_of(*slot) * (std::max(load.count + unfit, 1) + fitted_.weight_of_risk * risk) / ticks;
     }
 
     /// The longest body with which a frame is over in time for the next.

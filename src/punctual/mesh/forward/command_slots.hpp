@@ -14,6 +14,7 @@ namespace punctual::mesh {
 struct Heading {
     LinkState* link = nullptr;
     Instant latest = Instant::min();  ///< The last first bit with which its bound fits.
+    bool has_hope = false;  ///< No bound fits the promised command, but it may well be in time if it goes now.
 
     [[nodiscard]] bool fits() const { return latest != Instant::min(); }
 };
@@ -27,7 +28,7 @@ struct WaitingCommand {
 /// Shares the coming windows out among the links that have commands, and returns each radio's first.
 ///
 /// A command waits for a clear window while its bound leaves it time for that and a retry, and preempts an appointment
-/// only after that. One that no bound fits has only clear windows that the others leave.
+/// only after that. One that no bound fits has only clear windows, and none that another needs for its own bound.
 Few<Slot, most_radios> choose_command_slots(Instant now, std::span<const WaitingCommand> commands, RadiosFree free,
                                             const SlotClock& clock, const Fitted::Downward& fitted, Random& random);
 

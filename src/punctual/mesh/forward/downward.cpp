@@ -28,6 +28,8 @@ constexpr int failures_to_leave = 2 * failures_to_break;
 constexpr int ticks_to_pass_on = 20;
 /// More commands than this share frames on their way on.
 constexpr int most_frames_onward = 3;
+/// What a command that goes at once takes for a hop, with the wait for a window. With less time it has little hope.
+constexpr double usual_slots_for_a_hop = 1.5;
 /// After a try on a broken link. With none, dead valves cost a sound one behind the same relays its promise.
 constexpr int spare_pause_cycles = 2;
 
@@ -220,7 +222,15 @@ Heading Downward::heading(Instant now, const Queued& item, Instant from) const {
             return {way.link, latest};
     }
     const Way* way = present(now, *route);
-    return {way != nullptr ? way->link : nullptr};
+    if (way == nullptr) return {};
+    const Timing& timing = clock_.timing;
+    const std::size_t bytes = bytes_for(data_overhead_bits + item.bits);
+    const Duration hop = timing.slot_ticks(bytes) * timing.tick;
+    const Duration left = message.expires - from;
+    // Even with no wait and no failure it would be late, so it would only take the others' air.
+    if (left < (way->hops - 1) * hop + timing.frame_time(bytes)) return {};
+    return {.link = way->link,
+            .has_hope = goes_by_bound(message) && left >= scaled(way->hops * hop, usual_slots_for_a_hop)};
 }
 
 Few<Slot, most_radios> Downward::choose(Instant now, RadiosFree free) {

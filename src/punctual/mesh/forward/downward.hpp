@@ -16,7 +16,7 @@ namespace punctual::mesh {
 ///
 /// A promised command takes the planned way, or the detour, only if that one's bound fits its time left. It may then
 /// preempt appointments. Each try asks anew. One that neither fits is counted, and has only clear windows that no other
-/// command needs.
+/// command needs for its own bound.
 ///
 /// So a way has two delays. Commands are forwarded by that of commands which keep their place. A valve's verdict goes
 /// by the *whole* delay, which has the waits of those that went last too. To forward by that would make the next ones
