@@ -76,6 +76,47 @@ The strict rule then failed that gate on main, at 1.35. A count that left out fl
 The proof now stands on a new path until the first miss or mark there. On the same 24 seeds, four have three or more late flows where seven had, and the rest have 0.2 on average.
 It costs a sensor on a bad path one promised miss, where probation cost two and the strict rule none. So the known issue is back, narrower. Probes that prove a path within 5 s would close it.
 
+### Probes
+
+The strict rule is back, and a sensor that moves to a path whose bound does not fit now tries it with probes. That closes the known issue.
+
+| piece | does |
+|---|---|
+| the message | is a reading in all that a relay sees: deadline, q, length and priority, with a newcomer's tenure. It has a code on the air that no message used, and its seal covers that. It takes no serial, reaches no disk and proves no life |
+| `Probing` | sends one every 40 ms, up to 3 / (1 - q), within 30 s of a move. It starts at the first doubt, 0.9 s before that is reported, so at q = 0.95 a good path is proved before its flow could be marked. A sensor that keeps moving gets one a second |
+| `PathProof` | takes 1 / (1 - q) consecutive numbers that reached a gateway with time left for its disks and wire. It does so once, so real misses end that proof as any other |
+
+| `herd` on the pilot, seeds 1 to 24: flows not back in 5 s | seeds with three or more | mean of the rest (the gate allows 1.25) |
+|---|---|---|
+| the proof stands until the first miss (earlier code) | 4 | 0.2 |
+| strict, with no probes (earlier code) | 7 | 1.35 |
+| two proofs' worth, at the lowest priority, counted in order | 7 | 0.88 |
+| at the flow's priority, and in any order | 5 | 1.00 |
+| three proofs' worth, which go on once begun | 5 | 0.95 |
+| the same, on seeds 25 to 48 | 7 | 0.35 |
+| and none while air is short (kept) | 9 | 0.87 |
+
+The rows with probes differ by less than their noise, so each step rests on what a trace showed.
+
+- **Probes overtake each other,** since their gap is a third of D. Counting them in order, as readings are counted, took good paths for bad.
+- **At the lowest priority** about 15% were lost on ten hops beside an alarm.
+- **A doubt that came and went** paused the probes, and the flow was marked in a pause.
+- **The flows that stay out** are two sensors on 6 to 11 hops. Their probes miss 5 to 15% in the seconds after the failover, and their readings 0 to 20% later. So probes err on the safe side.
+
+A tester, a model, played 12 small plants with a power cut of a sixth of the devices, damaged frames, flapping obstructions and a gateway's death. No promise broke, but the share was 3 points under an earlier build's.
+In the worst run, congestion made sensors move, and their probes made more of it. So a sensor now sends none while its hop or its parent's is crowded, which even loss of a tenth also makes it. The same plants on two seeds, against the code before this work:
+
+| with [commands that compete](mesh-command-windows.md#commands-that-no-bound-fits-now-compete), and | share | on time | flows that chatter, in a run |
+|---|---|---|---|
+| the strict rule alone | -1.4 ± 0.6 | -1.4 ± 1.1 | +0.8 ± 0.5 |
+| probes in any air | -2.1 ± 0.9 | -3.0 ± 1.5 | +0.6 ± 0.5 |
+| no probes in crowded air (kept) | -1.1 ± 0.6 | -1.5 ± 1.3 | +0.2 ± 0.6 |
+
+So where faults keep moving sensors, the right answer costs about a point of share. Large sites, and q above 0.95, were not tried.
+
+Other flows' messages were no way out: they don't cross the sensor's own first hop, and those with longer deadlines are held on purpose. A heartbeat would not do as a probe either, since each hop rounds its age by up to 6 ms.
+A first path is not probed, nor an old one that comes into doubt. That happens as an overload begins, to hundreds of sensors at once.
+
 ## What each change gains
 
 Promised share on the pilot, on seeds 1, 2 and 3. In the first column a tenth of all frames is lost, and its 22 sensors at 1 s have D = 45 ms, which is near their bounds.

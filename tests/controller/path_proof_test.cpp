@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "controller/bench.hpp"
-#include "support/known_issue.hpp"
 
 namespace punctual::controller_test::path_proof_test {
 namespace {
@@ -28,6 +27,13 @@ struct PathProofs : testing::TestWithParam<int>, Bench {
     void heartbeats(int seconds, const PathReport& path) {
         repeat(seconds, 1s, [&](int) { prove(pressure, path); });
     }
+    /// Without a `time_left`, they are lost.
+    void probes(int count, const PathReport& path, std::optional<Duration> time_left = 20ms) {
+        repeat(count, 10ms, [&](int) {
+            const PathProbe probe{next_probe++, path.hops, path.via, time_left.value_or(0us)};
+            if (time_left) tell(wire::Evidence{.proofs = {{.flow = pressure, .sent_after = now, .probe = probe}}});
+        });
+    }
     Seat& restart(Seat& seat) {
         seat.running = false;
         for (FakeGateway& gateway : gateways) gateway.saw_stop.push_back(1);
@@ -35,6 +41,7 @@ struct PathProofs : testing::TestWithParam<int>, Bench {
     }
 
     FlowSpec& spec = directory.flows[number(pressure)].spec;
+    std::uint16_t next_probe = 0;
 };
 INSTANTIATE_TEST_SUITE_P(Periods, PathProofs, testing::Values(1, 60));
 
@@ -77,25 +84,70 @@ TEST_P(PathProofs, OneThatWasEarnedUnderAFittingBoundHoldsOnTheSamePath) {
     EXPECT_THAT(seat.marks(pressure), IsEmpty());
 }
 
-TEST_P(PathProofs, KnownIssueAProofFollowsItsSensorToANewPathUntilTheFirstMiss) {
+TEST_P(PathProofs, AProofEndsWithItsPath) {
     const Seat& seat = add({pressure});
     readings(100, fitting);
-    heartbeats(3, longer);
-    expect_known_issue(seat.state(pressure), {.right = FlowState::degraded, .at_worst = FlowState::admitted});
-}
-
-TEST_P(PathProofs, TheFirstMissEndsAProofOnANewPath) {
-    const Seat& seat = add({pressure});
-    readings(100, fitting);
-    readings(5, longer);
-    EXPECT_THAT(seat.marks(pressure), IsEmpty());
-    readings(1, longer, 200ms);
+    heartbeats(1, longer);
     ASSERT_EQ(seat.marks(pressure).size(), 1);
     EXPECT_EQ(seat.marks(pressure).front().cause, Cause::path_too_slow);
     readings(19, longer);
     EXPECT_EQ(seat.state(pressure), FlowState::degraded);
     readings(2, longer);
     EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+}
+
+TEST_P(PathProofs, ProbesProveANewPathBeforeItIsReported) {
+    const Seat& seat = add({pressure});
+    readings(100, fitting);
+    probes(20, longer);
+    readings(5, longer);
+    EXPECT_THAT(seat.marks(pressure), IsEmpty());
+}
+
+TEST_P(PathProofs, AProofByProbesHasNoneThatIsLostOrLate) {
+    const Seat& seat = add({pressure});
+    readings(100, fitting);
+    probes(10, longer);
+    probes(1, longer, -1ms);
+    probes(19, longer);
+    probes(1, longer, std::nullopt);
+    probes(9, longer);
+    heartbeats(5, longer);
+    EXPECT_EQ(seat.state(pressure), FlowState::degraded);
+    // The last that seemed lost had only been overtaken.
+    next_probe = 30;
+    probes(1, longer);
+    heartbeats(5, longer);
+    EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+}
+
+TEST_P(PathProofs, ProbesDoNotBringBackAProofThatMissesHaveEnded) {
+    const Seat& seat = add({pressure});
+    readings(100, fitting);
+    probes(39, longer);
+    readings(3, longer, 200ms);
+    probes(1, longer);
+    heartbeats(20, longer);
+    EXPECT_EQ(seat.state(pressure), FlowState::degraded);
+}
+
+TEST_P(PathProofs, ProbesOfAnotherPathAndCopiesProveNothing) {
+    const Seat& seat = add({pressure});
+    readings(100, fitting);
+    probes(20, doubtful);
+    repeat(2, 0s, [&](int) {
+        next_probe = 0;
+        probes(15, longer);
+    });
+    heartbeats(1, longer);
+    EXPECT_EQ(seat.state(pressure), FlowState::degraded);
+}
+
+TEST_P(PathProofs, AProbeKeepsNoLease) {
+    const Seat& seat = add({pressure});
+    readings(100, fitting);
+    probes(200, fitting);
+    EXPECT_EQ(seat.controller.status(pressure).cause, Cause::device_silent);
 }
 
 TEST_P(PathProofs, ANewPathWhoseBoundFitsNeedsNone) {

@@ -22,7 +22,8 @@ Message draw_message(Random& random, bool last_hop) {
     message.whole_serial = message.goes_down() && random.chance(0.2);
     message.bundled = message.kind == Kind::receipt && random.chance(0.5);
     message.urgent = !last_hop && random.chance(0.1);
-    message.brief = message.is_reading() && random.chance(0.8);
+    message.brief = message.is_reading() && message.kind != Kind::late_reading && random.chance(0.8);
+    message.probe = message.kind == Kind::reading && !message.brief && random.chance(0.3);
     message.merged = last_hop && message.may_merge() && random.chance(0.7);
     if (random.chance(0.1)) message.weak_hop = static_cast<Address>(random.below(1 << 16));
     message.flow = static_cast<FlowId>(random.below(1U << (1 + random.below(16))));
@@ -36,7 +37,7 @@ Message draw_message(Random& random, bool last_hop) {
 
 auto exact_fields(const Message& m) {
     return std::tuple(m.kind, m.priority, m.tenure, m.q_class, m.life, m.whole_serial, m.bundled, m.urgent, m.brief,
-                      m.merged, m.weak_hop, m.flow, m.merged ? 0 : m.tag, m.serial, m.payload);
+                      m.probe, m.merged, m.weak_hop, m.flow, m.merged ? 0 : m.tag, m.serial, m.payload);
 }
 
 TEST(MessageLists, ComeBackAsSentAndGainNoTime) {

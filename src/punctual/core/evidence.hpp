@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -97,6 +98,22 @@ struct SendingLog {
     bool operator==(const SendingLog&) const = default;
 };
 
+/// So many messages in a row that are on time prove that a path meets q, whatever its bound says.
+inline std::int64_t messages_for_a_proof(double q) { return std::llround(1 / (1 - q)); }
+
+/// A sensor probes a path for no longer after it has moved there, and for no more than so many proofs.
+inline constexpr Duration probing_time = 30s;
+inline constexpr int probed_proofs = 3;
+
+/// A message with no value, by which a slow sensor tries a new path. It travels as a reading does.
+struct PathProbe {
+    std::uint16_t number = 0;  ///< Counts the probes of its path from 0.
+    /// The path that it took, as in a `PathReport`.
+    std::uint8_t hops = 0;
+    Address via{};
+    Duration time_left{};  ///< Of the flow's deadline, as it reached the gateway.
+};
+
 /// Proof that a flow's device was alive, with no reading to hand over: a heartbeat, a report or a late reading.
 /// A device sends a proof or a message on each open flow at least every 1.4 s, and at once when its verdict changes.
 struct Proof {
@@ -118,6 +135,8 @@ struct Proof {
     std::optional<Verdict> verdict;  ///< A heartbeat has this much of `path`.
     /// How long the valve waits for a command before it fails safe. With every report of a valve.
     std::optional<Duration> watchdog;
+    /// Comes alone. Nothing keeps a probe from being played again, so it proves no life.
+    std::optional<PathProbe> probe;
 };
 
 /// A hop that warns fails 85% of its tries, so a flow with time for only eight of them loses a quarter. A warning alone

@@ -251,10 +251,17 @@ struct Fields<SendingLog> {
 };
 
 template <>
+struct Fields<PathProbe> {
+    static auto of(auto& self) { return std::tie(self.number, self.hops, self.via, self.time_left); }
+};
+
+template <>
 struct Fields<Proof> {
     static auto of(auto& self) {
-        auto& [flow, next_serial, sent_after, path, short_gap, sending, weak_hop, boot, verdict, watchdog] = self;
-        return std::tie(flow, next_serial, sent_after, path, short_gap, sending, weak_hop, boot, verdict, watchdog);
+        auto& [flow, next_serial, sent_after, path, short_gap, sending, weak_hop, boot, verdict, watchdog, probe] =
+            self;
+        return std::tie(flow, next_serial, sent_after, path, short_gap, sending, weak_hop, boot, verdict, watchdog,
+                        probe);
     }
 };
 

@@ -115,6 +115,7 @@ void ReadingFlow::wait_for_earlier(const Arrival& arrival) {
 }
 
 void ReadingFlow::on_proof(const Proof& proof) {
+    if (proof.probe) return on_probe(proof.sent_after, *proof.probe);
     if (!wanted(proof.sent_after)) return after_closing(proof.next_serial, proof.sent_after);
     heard(proof);
     if (proof.short_gap) told_of_gap(proof.sent_after, *proof.short_gap);
@@ -127,6 +128,13 @@ void ReadingFlow::on_proof(const Proof& proof) {
         around().roster.set_via(spec().device, proof.path->via);
     }
     on_offered(proof.next_serial, proof.sent_after);
+}
+
+void ReadingFlow::on_probe(Instant sent, const PathProbe& probe) {
+    // A reading would have had two disks and the wire still before it.
+    const GatewayLink* gateway = around().gateway_of(spec().device);
+    const Duration wired = gateway != nullptr ? gateway->disk.wait + gateway->lag.least(Direction::up) : 0us;
+    if (probe.time_left > wired) proof_.on_probe(sent, probe);
 }
 
 void ReadingFlow::after_closing(Serial next_serial, Instant sent_after) {

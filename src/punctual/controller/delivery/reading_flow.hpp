@@ -57,6 +57,7 @@ private:
     void settle(Lookout& lookout) override;
     [[nodiscard]] Cause unproven_path() const override;
     void on_own_mark() override { proof_.on_mark(); }
+    void on_probe(Instant sent, const PathProbe& probe);
     /// Saves the proof when a successor would need it.
     void review_proof();
     [[nodiscard]] int at_risk() const override;

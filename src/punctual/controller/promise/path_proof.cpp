@@ -1,16 +1,15 @@
 #include "punctual/controller/promise/path_proof.hpp"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 namespace punctual::control {
 
 void PathProof::set_terms(const FlowSpec& spec, bool admitted) {
-    const std::int64_t needed = std::llround(1 / (1 - spec.q));
+    const std::int64_t needed = messages_for_a_proof(spec.q);
     if (spec.deadline < deadline_ || needed > needed_) {
         former_ = {};
-        is_lent_ = false;
+        probes_ = {};
         if (!admitted) present_ = {present_.path};
     }
     deadline_ = spec.deadline;
@@ -22,11 +21,10 @@ void PathProof::on_report(const PathReport& report, Serial next_serial) {
     const Path path{report.via, report.hops};
     if (present_.path == path) return;
     if (present_.path) {
-        is_lent_ = holds();
         std::swap(present_, former_);
         if (present_.path != path) present_ = {path};
         present_from_ = next_serial;
-        return;
+        return take_probes();
     }
     present_.path = path;
     // It was inherited.
@@ -45,16 +43,32 @@ void PathProof::missed(std::int64_t readings, Serial last) {
     const Serial on_present = last >= present_from_ ? last - present_from_ + 1 : 0;
     const auto here = static_cast<std::int64_t>(std::min(static_cast<Serial>(readings), on_present));
     charge(present_, here);
-    if (here > 0) is_lent_ = false;
     // Before the first report, a miss may have been on the path of an inherited count.
     charge(former_, present_.path ? readings - here : readings);
     former_.holds = former_.readings >= needed_;
 }
 
-void PathProof::on_mark() {
-    present_.holds = present_.readings >= needed_;
-    is_lent_ = false;
+void PathProof::on_probe(Instant sent, const PathProbe& probe) {
+    const Path path{probe.via, probe.hops};
+    auto& [latest, earlier] = probes_;
+    if (latest.path != path) std::swap(latest, earlier);
+    if (latest.path != path || sent > latest.since + probing_time)
+        latest = {path, sent, std::vector<bool>(probed_proofs * needed_)};
+    if (probe.number >= latest.on_time.size()) return;
+    latest.on_time[probe.number] = true;
+    take_probes();
 }
+
+void PathProof::take_probes() {
+    for (auto& [path, since, on_time] : probes_) {
+        if (path != present_.path || std::search_n(on_time.begin(), on_time.end(), needed_, true) == on_time.end())
+            continue;
+        set(present_, std::max(present_.readings, needed_));
+        on_time.clear();
+    }
+}
+
+void PathProof::on_mark() { present_.holds = present_.readings >= needed_; }
 
 std::optional<SavedProof> PathProof::saved() const {
     const Count& count = present_.path ? present_ : former_;

@@ -78,6 +78,7 @@ public:
     /// Whether the flow's budget is too small for its news to be held on the way.
     [[nodiscard]] bool urgent() const { return urgent_; }
     [[nodiscard]] Haste haste(Verdict verdict) const;
+    [[nodiscard]] Meaning meaning() const { return meaning_; }
     [[nodiscard]] FlowId flow() const { return flow_.id; }
     /// When a proof last went under this flow's own number.
     [[nodiscard]] Instant sent_at() const { return sent_at_; }

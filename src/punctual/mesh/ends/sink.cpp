@@ -1,5 +1,6 @@
 #include "punctual/mesh/ends/sink.hpp"
 
+#include "punctual/mesh/ends/probing.hpp"
 #include "punctual/mesh/frame/receipts.hpp"
 #include "punctual/mesh/frame/short_time.hpp"
 #include "punctual/radio/seal.hpp"
@@ -312,6 +313,13 @@ bool Sink::take_payload(Instant now, const FlowSpec& spec, const Message& messag
     if (!belongs_to(message, spec)) return false;
     const Instant sent = sent_after(now, spec, message);
     const std::optional<Serial> serial = serial_of(now, spec, message, contents);
+    if (message.probe) {
+        if (!serial) return false;
+        PathProbe probe = decode_probe(contents.payload);
+        probe.time_left = message.expires - now;
+        listener_.on_proof(now, {.flow = message.flow, .sent_after = sent, .probe = probe});
+        return true;
+    }
     if (serial && !windows_[number(message.flow)].can_be_from(now, *serial, sent)) return false;
     const bool believed = believe(flows_[number(message.flow)]->payloads, message.flow, contents, serial, sent);
     windows_[number(message.flow)].on_reading(believed);

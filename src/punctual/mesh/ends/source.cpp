@@ -128,6 +128,10 @@ std::optional<PathReport> Source::assess(Instant now) {
     const Verdict before = std::exchange(verdict_, forecast_.follow(now, path_->verdict));
     if (now < over_rate_until_) verdict_ = Verdict::over_rate;
     path_->verdict = verdict_;
+    // In crowded air, probes would make more sensors move, and so probe too.
+    const bool may_probe = gap_ > timing::telling_pace && verdict_ == Verdict::fits && has_q_class(flow_) &&
+                           !context_.carrier.is_crowded();
+    probing_.follow(now, flow_, *path_, may_probe);
     bound_reports_.follow(now, *path_, flow_.deadline);
     review_bound(now);
     review_tenure(now);
@@ -148,6 +152,17 @@ void Source::report(Instant now, const std::optional<PathReport>& path) {
     if (path) bound_reports_.on_report(now, *path);
     reporter_.send(now, next_serial_, path, {diary_.tell(now), grant_});
 }
+
+void Source::probe(Instant now) {
+    if (!assess(now)) return probing_.pause();
+    const std::optional<PathProbe> probe = probing_.take(now, flow_);
+    if (!probe) return;
+    Payload payload = encode(*probe, flow_);
+    payload.label.meaning = reporter_.meaning();
+    context_.carrier.submit(now, make_probe(flow_, next_serial_, payload, now + life(), context_.key));
+}
+
+Duration Source::life() const { return scaled(life_of(Kind::reading, flow_), 1 - 2e-6 * context_.clock_ppm); }
 
 void Source::send(Instant now, const Payload& payload) {
     set_meaning(now, payload.label.meaning);
@@ -187,13 +202,11 @@ void Source::send(Instant now, const Payload& payload) {
         kind = Kind::vital_reading;
         reporter_.on_reading_sent(now);
     }
-    // The clocks that count its life down may all run slow.
-    const Duration life = scaled(life_of(kind, flow_), 1 - 2e-6 * context_.clock_ppm);
-    Message reading = make_message(kind, flow_, serial, payload, now + life, context_.key);
+    Message reading = make_message(kind, flow_, serial, payload, now + life(), context_.key);
     reading.tenure = tenure();
     reading.urgent = reporter_.urgent() && !reading.is_spare();
     reading.brief = kind == Kind::reading && steady_readings_ == readings_before_brief &&
-                    life <= brief_life_periods * flow_.min_period;
+                    life() <= brief_life_periods * flow_.min_period;
     context_.carrier.submit(now, reading);
     if (reporter_.wants_company(now)) report(now, path_);
 }
@@ -216,6 +229,7 @@ void Source::on_wakeup(Instant now) {
     const FlowState state = forfeit ? FlowState::degraded : grant_.state;
     if (std::exchange(told_state_, state) != state) listener_.on_state(now, flow_.id, state);
     if (diary_.review(now)) reporter_.report_from(now);
+    if (now >= probing_.due()) probe(now);
     if (now >= reporter_.report_due()) report(now, assess(now));
 }
 

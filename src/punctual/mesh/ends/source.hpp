@@ -4,6 +4,7 @@
 #include "punctual/mesh/ends/bound_reports.hpp"
 #include "punctual/mesh/ends/forecast.hpp"
 #include "punctual/mesh/ends/own_keys.hpp"
+#include "punctual/mesh/ends/probing.hpp"
 #include "punctual/mesh/ends/reporter.hpp"
 #include "punctual/mesh/ends/roll_call.hpp"
 #include "punctual/mesh/ends/sending_diary.hpp"
@@ -37,7 +38,7 @@ public:
     /// The device's own hop has begun to warn.
     void on_bad_hop(Instant now);
     void on_wakeup(Instant now);
-    [[nodiscard]] Instant next_wakeup() const { return reporter_.due(); }
+    [[nodiscard]] Instant next_wakeup() const { return std::min(reporter_.due(), probing_.due()); }
     /// Whether the device should call the roll for this flow's sake.
     [[nodiscard]] bool wants_roll(Instant now) const { return now >= reporter_.heartbeat_due(); }
     void answer(Instant now, RollCall& roll);
@@ -59,6 +60,9 @@ private:
     /// Asks for the reports that tell the controller whether a slow flow's bound fits.
     void review_bound(Instant now);
     void report(Instant now, const std::optional<PathReport>& path);
+    void probe(Instant now);
+    /// The flow's deadline, less what the clocks that count it down may all run slow.
+    [[nodiscard]] Duration life() const;
 
     FlowSpec flow_;
     EndContext context_;
@@ -83,6 +87,7 @@ private:
     bool established_ = false;
     Forecast forecast_;
     BoundReports bound_reports_;
+    Probing probing_;
     Verdict verdict_ = Verdict::fits;
     std::optional<PathReport> path_;
     Instant assess_at_ = Instant::min();

@@ -78,6 +78,7 @@ struct Message {
     bool bundled = false;       ///< A receipt for several commands: see receipts.hpp.
     bool urgent = false;        ///< No hop waits for company for it, or for a command's receipt.
     bool brief = false;         ///< A reading with little of its serial.
+    bool probe = false;         ///< A `Kind::reading` that holds a `PathProbe`, and uses up no serial.
     bool merged = false;        ///< In this frame, its tag is only part of the frame's `merged_tag`.
     bool on_trial = false;      ///< A command of a valve that is not admitted. Only its gateway knows.
     bool unanswered = false;    ///< A command of a valve that has stopped sending receipts. Likewise.
@@ -94,7 +95,7 @@ struct Message {
     [[nodiscard]] bool is_spare() const { return kind == Kind::spare_reading || kind == Kind::spare_command; }
     [[nodiscard]] bool is_reading() const { return kind <= Kind::late_reading; }
     [[nodiscard]] bool may_be_brief() const { return kind == Kind::reading || kind == Kind::spare_reading; }
-    [[nodiscard]] bool may_merge() const { return !goes_down() && !is_spare() && kind != Kind::late_reading; }
+    [[nodiscard]] bool may_merge() const { return !goes_down() && !is_spare() && kind != Kind::late_reading && !probe; }
     [[nodiscard]] Serial serial_span() const { return brief ? serial_page : serial_block; }
     /// A proof or a bundle of receipts, which nobody needs for some hundreds of milliseconds.
     [[nodiscard]] bool is_patient() const { return kind == Kind::proof || bundled; }

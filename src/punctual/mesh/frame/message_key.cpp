@@ -19,7 +19,8 @@ Key flow_key(const Key& device_key, std::string_view flow_name) {
 WideCipher::Tweak tweak_of(const Message& message, const FlowSpec& flow, Meaning meaning) {
     // Relays turn one kind of reading into another, so it has only the family.
     const Kind family = message.is_reading() ? Kind::reading : message.goes_down() ? Kind::command : message.kind;
-    WideCipher::Tweak tweak{static_cast<std::uint8_t>(number(family) | (message.bundled ? 0x80 : 0))};
+    const int variant = (message.bundled ? 0x80 : 0) | (message.probe ? 0x40 : 0);
+    WideCipher::Tweak tweak{static_cast<std::uint8_t>(number(family) | variant)};
     put_uint(tweak, number(message.flow), 2);
     // A valve takes a long command's serial on trust, and the trace alone would fit many.
     message.goes_down() ? put_uint(tweak, message.serial, 8) : put_uint(tweak, message.serial % serial_page, 1);
@@ -78,6 +79,18 @@ void split(const WideCipher::Text& text, std::uint32_t& head, PayloadBytes& payl
     payload.assign(text.begin() + tag_bytes, text.end());
 }
 
+Message unsealed(Kind kind, const FlowSpec& flow, Serial serial, const Payload& payload, Instant expires) {
+    const auto* q_class = std::lower_bound(q_classes.begin(), q_classes.end() - 1, flow.q);
+    return {.kind = kind,
+            .priority = std::min(flow.priority, lowest_priority),
+            .q_class = static_cast<std::uint8_t>(q_class - q_classes.begin()),
+            .life = flow.direction == Direction::up ? life_class(life_of(kind, flow)) : Life::any,
+            .flow = flow.id,
+            .serial = serial,
+            .expires = expires,
+            .payload = {payload.begin(), payload.end()}};
+}
+
 }  // namespace
 
 MessageKey::MessageKey(const Key& device_key, std::string_view flow_name) : cipher_(flow_key(device_key, flow_name)) {}
@@ -121,18 +134,19 @@ Contents MessageKey::open(const Message& message, const FlowSpec& flow, Meaning 
     return contents;
 }
 
+Message make_probe(const FlowSpec& flow, Serial next_serial, const Payload& payload, Instant expires,
+                   const MessageKey& key) {
+    Message probe = unsealed(Kind::reading, flow, next_serial, payload, expires);
+    probe.probe = true;
+    probe.tenure = Tenure::newcomer;
+    key.seal(probe, flow, std::max(payload.label.meaning, Meaning::bare_float));
+    return probe;
+}
+
 Message make_message(Kind kind, const FlowSpec& flow, Serial serial, const Payload& payload, Instant expires,
                      const MessageKey& key, bool bundled, bool unvouched, Occasion occasion) {
-    const auto* q_class = std::lower_bound(q_classes.begin(), q_classes.end() - 1, flow.q);
-    Message message{.kind = kind,
-                    .priority = std::min(flow.priority, lowest_priority),
-                    .q_class = static_cast<std::uint8_t>(q_class - q_classes.begin()),
-                    .life = flow.direction == Direction::up ? life_class(life_of(kind, flow)) : Life::any,
-                    .bundled = bundled,
-                    .flow = flow.id,
-                    .serial = serial,
-                    .expires = expires,
-                    .payload = {payload.begin(), payload.end()}};
+    Message message = unsealed(kind, flow, serial, payload, expires);
+    message.bundled = bundled;
     message.whole_serial = message.goes_down();
     message.long_lived = message.goes_down() && (message.is_spare() || life_of(kind, flow) > short_life);
     message.unvouched = unvouched;

@@ -56,5 +56,8 @@ private:
 /// no meaning is a bare float.
 Message make_message(Kind kind, const FlowSpec& flow, Serial serial, const Payload& payload, Instant expires,
                      const MessageKey& key, bool bundled = false, bool unvouched = false, Occasion occasion = {});
+/// A sealed probe. It ranks as the readings of a flow on trial do.
+Message make_probe(const FlowSpec& flow, Serial next_serial, const Payload& payload, Instant expires,
+                   const MessageKey& key);
 
 }  // namespace punctual::mesh

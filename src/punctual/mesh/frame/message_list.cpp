@@ -176,8 +176,9 @@ private:
 
     void put_head(const Message& message, Form form) {
         if (form == Form::reading) {
-            out_.put(number(message.kind), 2);
-            out_.put_flag(message.brief);
+            // No late reading is brief, so that code stands for a probe.
+            out_.put(number(message.probe ? Kind::late_reading : message.kind), 2);
+            out_.put_flag(message.brief || message.probe);
         } else if (form == Form::other) {
             const Kind kind = message.kind == Kind::command && message.long_lived ? long_command : message.kind;
             out_.put(number(kind) - number(Kind::receipt), 2);
@@ -279,7 +280,8 @@ private:
         message.kind = Kind::proof;
         if (form == Form::reading) {
             message.kind = in_.take<Kind>(2);
-            message.brief = in_.take_flag();
+            (message.kind == Kind::late_reading ? message.probe : message.brief) = in_.take_flag();
+            if (message.probe) message.kind = Kind::reading;
         } else if (form == Form::other) {
             const auto kind = static_cast<Kind>(number(Kind::receipt) + in_.take(2));
             message.kind = kind == long_command ? Kind::command : kind;
