@@ -106,7 +106,9 @@ private:
     void on_message(Instant now, const Message& message) override {
         grants_.on_traffic(now, Direction::up);
         const bool taken = sink_.on_message(now, message);
-        if (taken) carrier_->on_sign_of_life(sink_.find(message.flow)->spec.device);
+        // A flow that has left the lists may still sign heartbeats for its device's others.
+        if (const Sink::Flow* flow = taken && !message.probe ? sink_.find(message.flow) : nullptr)
+            carrier_->on_sign_of_life(flow->spec.device);
         if (const std::optional<Grant> grant = answer_to(now, message, taken)) carrier_->carry(now, *grant);
     }
 
