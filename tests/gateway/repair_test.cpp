@@ -12,6 +12,16 @@ void lose_disk(Cluster& cluster, std::size_t gateway) {
     cluster[gateway].disk = {};
 }
 
+TEST(Repair, AGatewayThatHasNoPeerToNameStillWarnsInAWholeSentence) {
+    Cluster cluster(2);
+    cluster.run_with_readings(1s, 10ms);
+    cluster.remove(1);
+    cluster.power_off(0);
+    cluster.start(0);
+    cluster.run_for(10ms);
+    EXPECT_THAT(cluster.history(0).gap, HasSubstr("has not yet caught up with its peers"));
+}
+
 TEST(Repair, AnEmptyDiskIsRefilledWithoutDelayingLiveReadings) {
     Cluster cluster(3);
     cluster.run_with_readings(30s, 3ms);

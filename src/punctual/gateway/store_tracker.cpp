@@ -568,6 +568,8 @@ std::string StoreTracker::trouble_in(const wire::TimeSpan& dated, const wire::Ti
     for (const Ring::Member& member : ring_.others()) {
         if (awaits(member.address)) awaited.push_back(member.name);
     }
+    // It may await none of them by name, and still have to hear one.
+    if (awaited.empty()) awaited.emplace_back("its peers");
     return fmt::format("{} has restarted, and has not yet caught up with {}", name_, fmt::join(awaited, ", "));
 }
 
