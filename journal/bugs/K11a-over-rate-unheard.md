@@ -1,4 +1,4 @@
-# A sensor over its rate overdraws its window while it can't be heard (open)
+# A sensor over its rate overdraws its window while it can't be heard (a limit of the fault model)
 
 - **Found by** the fault swarm. The tester of clients' records, a model, showed it live.
 - **Showed as** 173 promised misses of 100.

@@ -1,4 +1,4 @@
-# A controller that stalls overdraws a small budget (open)
+# A controller that stalls overdraws a small budget (a limit of the fault model)
 
 - **Found by** a model that read the code. The tester of clients' records, a model, showed it live.
 - **Showed as** 34 promised misses of 20, in a stall of 1.7 s.

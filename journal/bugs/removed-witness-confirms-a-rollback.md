@@ -1,4 +1,4 @@
-# Taking the only witness off the lists confirms a folder that was rolled back (open)
+# Taking the only witness off the lists confirms a folder that was rolled back (a limit of the fault model)
 
 **Found by** the tester of the history fixes, a model.
 

@@ -4,6 +4,7 @@
 
 #include "stories/story.hpp"
 #include "support/first_seed.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual {
 namespace {
@@ -206,6 +207,26 @@ TEST_F(ScannedHistory, SaysSoWhenTwoGatewaysAreOff) {
     EXPECT_EQ(reader.export_all({}).incomplete, "");
     run_until(65s);
     EXPECT_THAT(reader.export_all({}).incomplete, testing::HasSubstr("answer"));
+}
+
+// The other two have every row, but an export keeps pace with the slowest gateway that still pulses.
+TEST_F(ScannedHistory, KnownIssueAnExportWaitsForAGatewayThatKeepsStalling) {
+    grid(3);
+    for (Duration at = 130s; at < 170s; at += 1020ms) happens(at, 1s, event::Pause{{2}});
+    sim::Simulation& simulation = begin(180s);
+    run_until(115s);
+    Historian reader(simulation, "reader");
+    const auto export_at = [&](Duration start) {
+        run_until(start);
+        const Historian::Answer answer = reader.export_all({.to = sim::midnight + 110s});
+        EXPECT_EQ(answer.incomplete, "");
+        return std::pair(answer.rows.size(), to_seconds(simulation.now() - TrueTime{start}));
+    };
+    const auto [rows, calm_s] = export_at(120s);
+    const auto [rows_in_stalls, stalled_s] = export_at(130'100ms);
+    EXPECT_EQ(rows_in_stalls, rows);
+    EXPECT_LT(calm_s, 0.4);
+    expect_known_issue(stalled_s, {.right = testing::Le(0.4), .at_worst = testing::Le(15)});
 }
 
 /// The valve hears nothing from 30 to 60 s, so it fails safe, and reports that again and again.
