@@ -228,8 +228,10 @@ void WireTime::end_batch(Instant now, const Batch& batch) {
         return start_time(now, batch.standing.epoch, batch.standing.size, batch.standing.tuning,
                           ClockServo(ppm, sample));
     }
-    // A wire that is congested for a whole batch may be so in one direction only.
-    const bool is_congested = round_trip > usual_round_trip_ + wire_jitter / 2;
+    // A wire that is congested for a whole batch may be so in one direction only. A batch that a cut has left with few
+    // answers must be as good as any, since its error stays in the rate for as long as the cut lasts.
+    const bool is_whole = 2 * batch.pongs > batch.pings;
+    const bool is_congested = round_trip > usual_round_trip_ + (is_whole ? wire_jitter / 2 : -wire_jitter / 4);
     usual_round_trip_ = std::min(round_trip, usual_round_trip_ + wire_jitter / 4);
     if (is_congested) return;
 
