@@ -116,11 +116,7 @@ void Errands::offer(Instant now, LinkState& link, const Load& load) {
     const bool may_preempt =
         (bits == 0 || link.goes_down()) && (!has_clear_window || (bits == 0 && link.unanswered_asks > 0));
     const bool in_use = link.plan.use == Link::Use::parent || link.carries_commands || bits > 0;
-    // The gateway has paced parcels that go down, and other links' failures say nothing of theirs.
-    const bool is_paced = bits > 0 && link.goes_down() && !link.is_broken();
-    const Instant open_at = probes(&link) || is_paced ? now : backoff_.open_at(in_use ? 0 : last_rank);
-    // A neighbour that has restarted opens no windows. Parcels for it would be the oldest, and hold up all others.
-    const Duration waited = link.is_broken() ? 0us : load.waited;
+    const Instant open_at = probes(&link) ? now : backoff_.open_at(in_use ? 0 : last_rank);
     std::optional<Choice> best;
     for (std::size_t index = 0; index < link.windows.size(); ++index) {
         const std::size_t radio = link.plan.windows[index].radio;
@@ -134,7 +130,7 @@ void Errands::offer(Instant now, LinkState& link, const Load& load) {
                 std::min(slot.body_bytes, bytes_for(data_overhead_bits + std::max(needed, load.all_bits)));
         const bool is_hidden = bits == 0 && clocks_.would_hide_answer(own_windows_, link.plan.windows[index]);
         // The answerer may be taken in a slot for good, so questions vary theirs.
-        double cost = to_ms(slot.first_bit - now - waited) / to_ms(cycle) + (slot.preempts ? 2 : 0) + link.failures();
+        double cost = to_ms(slot.first_bit - now - load.waited) / to_ms(cycle) + (slot.preempts ? 2 : 0);
         if (probes(&link)) {
             cost += probe_try_cost / link.window_chance(now, index);
         } else {
