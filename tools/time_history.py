@@ -1,16 +1,18 @@
 #!/usr/bin/env python3
-"""Times `punctual history` on three gateways with Marrowind's flows and filled stores. It starts them on loopback."""
+"""Times history, a backup and a disk's refill on three gateways with Marrowind's flows and filled stores."""
 import argparse
 import csv
 import os
+import re
 import select
 import shutil
 import socket
 import subprocess
 import tempfile
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
+from urllib.request import urlopen
 
 SOURCE = Path(__file__).resolve().parents[1]
 GATEWAYS = ["GW-1", "GW-2", "GW-3"]
@@ -56,6 +58,20 @@ def measure(command: list[str | Path], gateways: list[int], patience_s: float) -
             f"{rows / took_s:.0f} rows/s")
 
 
+def refill_s(start: list[str | Path], metrics: str, patience_s: float) -> float:
+    """Starts a gateway that has lost its disk, and waits until it has caught up."""
+    began = time.monotonic()
+    with subprocess.Popen([*start, "--metrics", metrics], stderr=subprocess.DEVNULL) as gateway:
+        text = ""
+        while not re.search(r"_caught_up\S* 1$", text, re.MULTILINE) and time.monotonic() < began + patience_s:
+            time.sleep(0.05)
+            with suppress(OSError), urlopen(f"http://{metrics}/metrics") as answer:
+                text = answer.read().decode()
+        took_s = time.monotonic() - began
+        gateway.terminate()
+    return took_s
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--punctual", type=Path, default=SOURCE / "build/bin/punctual")
@@ -84,9 +100,19 @@ def main() -> None:
             gateways.append(gateway.pid)
         time.sleep(5)
         print(f"{rows} rows are stored")
-        for options in ("--kind status", "--kind readings --json", "--kind readings"):
+        with (scratch / "plant" / "flows.csv").open() as text:
+            flows = [row["flow"] for row in csv.DictReader(text)]
+        # In the filled store the first sends 19 readings a second, and the second one.
+        for options in ("--kind status", "--kind readings --json", "--kind readings", flows[200], flows[400]):
             command = [arguments.punctual, "history", "--state", state, *options.split()]
             print(f"{options}: {measure(command, gateways, arguments.patience)}", flush=True)
+        began = time.monotonic()
+        saved = subprocess.check_output([arguments.punctual, "backup", "--state", state, scratch / "saved"], text=True)
+        print(f"backup: {time.monotonic() - began:.2f} s,{saved.rsplit(':')[-1]}", end="")
+        gateway.terminate()
+        gateway.wait()
+        shutil.rmtree(state / "gateways" / GATEWAYS[-1] / "disk")
+        print(f"refill: {refill_s(start[:-1], free_address(stack), arguments.patience):.2f} s")
 
 
 if __name__ == "__main__":
