@@ -72,7 +72,8 @@ TEST_F(Scan, TheGatewayRestsThreeTimesAsLongAsASegmentKeptItBusy) {
     cluster.run_for(cluster[0].read_time);
     // By its clock, its next event comes this much later.
     cluster[0].clock_offset += 10ms;
-    const Duration rest = time_until_read();
+    // The loop also rests while the disk is read.
+    const Duration rest = time_until_read() + cluster[0].read_time;
     EXPECT_GE(rest, 30ms);
     EXPECT_LT(rest, 31ms);
 }

@@ -85,13 +85,14 @@ void HistoryScanner::tick(Instant now) {
 
 Instant HistoryScanner::next_wakeup() const {
     if (worked_at_) return *worked_at_ + 1us;
-    return waiting_.empty() || is_reading_ ? never : rests_until_;
+    return waiting_.empty() || reading_since_ ? never : rests_until_;
 }
 
 void HistoryScanner::on_wakeup(Instant now) {
     if (now < next_wakeup()) return;
     if (const auto began = std::exchange(worked_at_, std::nullopt)) {
-        rests_until_ = now + std::clamp<Duration>(rest_for_work * (now - *began), 1us, longest_rest);
+        const Duration rest = rest_for_work * (now - *began) - std::exchange(read_took_, 0us);
+        rests_until_ = now + std::clamp<Duration>(rest, 1us, longest_rest);
         return;
     }
     work_on(now, Key(waiting_.front()), scans_.at(waiting_.front()));
@@ -103,7 +104,7 @@ void HistoryScanner::work_on(Instant now, const Key& key, Scan& scan) {
         const Unread next = scan.unread.extract(scan.unread.begin()).mapped();
         const Segment* segment = log_.segment_from(next.segment);
         if (segment == nullptr || segment->from != next.segment || has_nothing_new(*segment, scan.request)) continue;
-        is_reading_ = true;
+        reading_since_ = now;
         return log_.read(next.extent, std::nullopt, [this, key, next](Instant at, const auto& batches, bool whole) {
             on_read(at, key, next, batches, whole);
         });
@@ -132,7 +133,7 @@ void HistoryScanner::list_some(Instant now, Scan& scan) {
 
 void HistoryScanner::on_read(Instant now, const Key& key, const Unread& read, const std::vector<wire::Batch>& batches,
                              bool whole) {
-    is_reading_ = false;
+    read_took_ = now - std::exchange(reading_since_, std::nullopt).value();
     worked_at_ = now;
     const Clients::Client* client = clients_.find(key.first);
     const auto found = scans_.find(key);

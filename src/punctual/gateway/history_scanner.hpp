@@ -55,7 +55,8 @@ private:
 
     std::map<Key, Scan> scans_;
     std::deque<Key> waiting_;  ///< Those with a request that is not answered, the next first.
-    bool is_reading_ = false;
+    std::optional<Instant> reading_since_;
+    Duration read_took_{};  ///< The loop was free meanwhile, so that counts towards the next rest.
     std::optional<Instant> worked_at_;
     Instant rests_until_ = Instant::min();
 };
