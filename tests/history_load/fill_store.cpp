@@ -7,7 +7,7 @@
 
 #include "punctual/core/random.hpp"
 #include "punctual/gateway/batch_log.hpp"
-#include "punctual/store/sqlite_disk.hpp"
+#include "punctual/store/packer.hpp"
 
 // Syncs would take most of the time, and nothing here need survive a power cut.
 extern "C" int fsync(int /*file*/) { return 0; }      // NOLINT(readability-inconsistent-declaration-parameter-name)
@@ -32,12 +32,15 @@ public:
     std::vector<StoreEntry> read_now(const StoreRead& read) override { return reader_.read(read); }
     void read(const StoreRead& /*read*/) override {}
     void write(StoreWrite write) override {
-        if (const auto error = writer_.write(write)) throw std::runtime_error(*error);
+        if (const auto error = packer_.write(writer_, write)) throw std::runtime_error(*error);
+        packer_.prepare(reader_);
     }
+    std::vector<PackedSegment> take_packed() override { return packer_.take_packed(); }
 
 private:
     DiskWriter writer_;
     DiskReader reader_;
+    Packer packer_{writer_.contents().notes};
 };
 
 std::uint64_t fill(const std::string& folder, Duration length) {

@@ -18,7 +18,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t mib = 1 << 20;
-constexpr std::size_t page_bytes = 4096;
+constexpr std::size_t page_bytes = 1024;
+/// Of the file system.
+constexpr std::size_t block_bytes = 4096;
 
 class BadDisk : public ::testing::Test {
 protected:
@@ -55,7 +57,7 @@ class ZeroedPages : public BadDisk, public ::testing::WithParamInterface<std::si
 protected:
     void SetUp() override {
         ASSERT_EQ(RunningLog(folder, 0).add(batches, GetParam()), batches);
-        zero_pages(query("PRAGMA page_count") / 2, 2);
+        zero_pages(query("PRAGMA page_count") / 2, 2 * block_bytes / page_bytes);
     }
     std::size_t batches = 20'000 / GetParam();
 };
@@ -183,7 +185,7 @@ protected:
 
     void fill() const {
         std::ofstream filler(scratch.path() / "filler", std::ios::app);
-        while (filler << std::string(page_bytes, 'x') << std::flush) continue;
+        while (filler << std::string(block_bytes, 'x') << std::flush) continue;
         ASSERT_EQ(fs::space(folder).available, 0);
     }
 };
@@ -210,8 +212,10 @@ TEST_F(FullDisk, AStoreGoesOnWithinItsOwnRoomAcrossRestarts) {
     fill();
     EXPECT_EQ(again.add(1000), 1000);
     fs::remove(scratch.path() / "filler");
+    EXPECT_GT(again.counters.stored_bytes, 2 * mib);
+    const std::size_t held = again.log.holdings().size();
     again.add(200);
-    EXPECT_GT(again.counters.stored_bytes, 5 * mib);
+    EXPECT_EQ(again.log.holdings().size(), held + 200);
 }
 
 TEST_F(FullDisk, CostsNoRowOfAnHourEvenAcrossRestarts) {
@@ -264,7 +268,7 @@ TEST_F(FullDisk, ALogLeavesTheLastBlocksForAnotherStoreToOpenWith) {
     RunningLog again(folder, 10);
     fill();
     const fs::path filler = scratch.path() / "filler";
-    fs::resize_file(filler, fs::file_size(filler) - 8 * page_bytes);
+    fs::resize_file(filler, fs::file_size(filler) - 8 * block_bytes);
     const std::uint64_t freed = fs::space(folder).available;
     EXPECT_EQ(again.add(1), 1);
     EXPECT_EQ(fs::space(folder).available, freed);

@@ -1,6 +1,5 @@
 #include <gtest/gtest.h>
 
-#include "punctual/store/flow_index.hpp"
 #include "punctual/store/sqlite_disk.hpp"
 #include "store/running_log.hpp"
 #include "support/scratch_folder.hpp"
@@ -12,7 +11,7 @@ TEST(CopyPages, OfAStoreThatIsWrittenAndTrimmedMeanwhileMakeThatOfTheLastInstant
     const ScratchFolder scratch;
     const Retention retention{.bytes = 4 << 20};
     RunningLog running(scratch.path() / "store", 0, retention);
-    running.add(2 * index_block_entries, 20);
+    running.add(8000, 20);
     DiskReader reader(scratch.path() / "store");
     {
         DiskCopy copy(scratch.path() / "copy");

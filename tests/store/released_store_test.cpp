@@ -14,8 +14,10 @@
 namespace punctual {
 namespace {
 
+using ::testing::Each;
 using ::testing::ElementsAre;
 using ::testing::Field;
+using ::testing::Truly;
 
 class ReleasedStore : public ::testing::Test {
 protected:
@@ -76,7 +78,7 @@ TEST_F(ReleasedStore, IsOfANewVersionFromItsFirstChange) {
     DiskWriter writer(folder);
     EXPECT_EQ(version(), 1);
     ASSERT_FALSE(writer.write({{}, {{"any", to_note(1)}}}));
-    EXPECT_EQ(version(), 4);
+    EXPECT_EQ(version(), 5);
 }
 
 TEST_F(ReleasedStore, HasAllItsNotes) {
@@ -132,12 +134,14 @@ private:
 
 // format-2.sqlite is as bb34710 left it after four runs. A gateway was renamed after the first, and the third ended in
 // a kill of every process, which that release put on record as a possible loss. format-3.sqlite is from
-// two runs of 2f959196, between which a peer lost its disk.
+// two runs of 2f959196, between which a peer lost its disk. format-4.sqlite is from d484781b, with commands, changes of
+// the lists and an audit trail, while gateways were killed and frozen.
 INSTANTIATE_TEST_SUITE_P(Releases, AdoptedStore,
                          ::testing::Values(Release{"format-1.sqlite", 0, 14579, 1},
                                            Release{"format-1-trimmed.sqlite", 0, 9329, 0},
                                            Release{"format-2.sqlite", 0, 424, 1},
-                                           Release{"format-3.sqlite", 0, 382, 0, 2}));
+                                           Release{"format-3.sqlite", 0, 382, 0, 2},
+                                           Release{"format-4.sqlite", 0, 3174, 0, 2}));
 
 TEST_P(AdoptedStore, KeepsItsRowsItsLossesAndItsNewId) {
     copy_file(PUNCTUAL_SOURCE_DIR "/tests/store/" + GetParam().file, folder / "store.sqlite",
@@ -148,6 +152,24 @@ TEST_P(AdoptedStore, KeepsItsRowsItsLossesAndItsNewId) {
     std::size_t rows = 0;
     EXPECT_TRUE(read_back(folder, [&](FlowId, Serial, const Payload&) { ++rows; }));
     EXPECT_EQ(rows, GetParam().rows);
+}
+
+TEST_P(AdoptedStore, GivesTheSameEntriesOnceItIsPacked) {
+    copy_file(PUNCTUAL_SOURCE_DIR "/tests/store/" + GetParam().file, folder / "store.sqlite",
+              std::filesystem::copy_options::overwrite_existing);
+    const LogPosition end = read_contents(folder).end;
+    const std::vector<StoreEntry> before = DiskReader(folder).read({0, end});
+    {
+        RunningLog running(folder, 0);
+        running.can_be_packed = true;
+        // These close the segment that the release had left open.
+        running.add(20);
+        running.pack_all();
+    }
+    EXPECT_THAT(DiskReader(folder).read_as_stored(0, end), Each(Field(&StoreEntry::bytes, Truly(is_pack))));
+    const std::vector<StoreEntry> after = DiskReader(folder).read({0, end});
+    EXPECT_TRUE(std::ranges::equal(before, after, {}, &StoreEntry::bytes, &StoreEntry::bytes));
+    EXPECT_TRUE(is_mended(folder));
 }
 
 }  // namespace

@@ -1,14 +1,18 @@
 #pragma once
 
+#include <gtest/gtest.h>
+
 #include <mutex>
 #include <thread>
 
+#include "punctual/core/random.hpp"
 #include "punctual/gateway/scrubber.hpp"
 #include "punctual/store/sqlite_store.hpp"
 
 namespace punctual {
 
-/// One start of a gateway's log. Each batch has 200 readings, about 16 kB, unless it is told otherwise.
+/// One start of a gateway's log. Each batch has 200 readings, about 16 kB, unless it is told otherwise. It ends in a
+/// byte that no row accounts for, so that the store leaves its segment as it is, until `can_be_packed` is set.
 class RunningLog {
 public:
     RunningLog(const std::filesystem::path& folder, Serial first, const Retention& retention = {})
@@ -25,11 +29,14 @@ public:
     /// Gives how many of them were stored.
     std::size_t add(std::size_t batches, std::size_t rows_each = 200) {
         std::size_t stored = 0;
-        const Buffer payload(64, 7);
+        Buffer payload(64, 7);
         for (std::size_t count = 0; count < batches; ++count, ++next) {
             Buffer rows;
-            for (std::size_t row = 0; row < rows_each; ++row)
+            for (std::size_t row = 0; row < rows_each; ++row) {
+                for (std::size_t byte = 0; can_be_packed && byte < 24; ++byte) payload[byte] = random_.below(256);
                 encode(rows, BatchRow{.serial = next, .payload = payload});
+            }
+            if (!can_be_packed) rows.push_back(0);
             log.append({{{}, next}, {utc(), utc()}, rows}, BatchLog::Source::own);
             log.tick(now(), utc());
             settle();
@@ -51,6 +58,24 @@ public:
         for (log.flush(now()); log.writing(); log.flush(now())) answer();
     }
 
+    /// Writes until every closed segment is packed.
+    void pack_all() {
+        const auto is_packed = [&] {
+            for (LogPosition at = 0; const Segment* segment = log.segment_from(at); at = segment->to) {
+                if (log.has_segment(segment->from) && !segment->form.is_packed) return false;
+            }
+            return true;
+        };
+        // A pack goes with the next write.
+        for (int writes = 0; !is_packed(); ++writes) {
+            ASSERT_LT(writes, 20'000);
+            log.set_passing_note("idle", to_note(writes));
+            settle();
+            std::this_thread::sleep_for(2ms);
+        }
+    }
+
+    bool can_be_packed = false;
     Serial next;
     GatewayCounters counters;
     Notes notes;
@@ -67,6 +92,7 @@ private:
         if (answers.empty()) std::this_thread::sleep_for(50us);
     }
 
+    Random random_{1};
     std::mutex mutex_;
     std::vector<SqliteStore::Answer> answers_;
 

@@ -13,7 +13,7 @@
 #include <semaphore>
 
 #include "punctual/gateway/stored_format.hpp"
-#include "punctual/store/flow_index.hpp"
+#include "punctual/store/database.hpp"
 #include "punctual/store/sqlite_store.hpp"
 #include "support/scratch_folder.hpp"
 
@@ -34,21 +34,6 @@ std::vector<Serial> serials_in(const std::filesystem::path& folder) {
     std::vector<Serial> serials;
     read_back(folder, [&](FlowId /*flow*/, Serial serial, const Payload& /*payload*/) { serials.push_back(serial); });
     return serials;
-}
-
-/// A thousand flows take turns.
-void fill_indexed(sql::Database& database, LogPosition end) {
-    // One transaction, since 16,000 syncs would take long.
-    FlowIndexWriter index(database);
-    sql::Statement append(database, "INSERT INTO entries VALUES (?, ?)");
-    database.execute("BEGIN");
-    for (LogPosition position = 0; position < end; ++position) {
-        const Buffer entry = entry_with(static_cast<FlowId>(position % 1000), position);
-        append.run(position, view(entry));
-        index.write_some();
-        index.add(position, entry);
-    }
-    database.execute("COMMIT");
 }
 
 class SqliteDisk : public ::testing::Test {
@@ -143,36 +128,6 @@ TEST_F(SqliteDisk, ASecondGatewayAndAnotherFormatAreRefused) {
     }
     sql::Database(file, sql::Database::Access::write).execute("PRAGMA user_version = 99");
     EXPECT_THAT([&] { DiskWriter{folder}; }, ThrowsMessage<std::runtime_error>(HasSubstr("format 99")));
-}
-
-TEST_F(SqliteDisk, AFlowsEntriesAreFoundThroughTheIndex) {
-    constexpr LogPosition end = index_block_entries + 100;
-    ASSERT_EQ(DiskWriter(folder).contents().end, 0);
-    sql::Database database(file, sql::Database::Access::write);
-    fill_indexed(database, end);
-
-    const auto entries = DiskReader(folder).read({8, end, FlowId{7}});
-    ASSERT_EQ(entries.size(), 16 + 100);
-    for (std::size_t i = 0; i < 16; ++i) EXPECT_EQ(entries[i].position, 1007 + 1000 * i);
-
-    DiskWriter(folder).write({{}, {}, 0, index_block_entries});
-    EXPECT_EQ(sql::Statement(database, "SELECT count(*) FROM flow_index").number(), 0);
-}
-
-/// The parameter is what damage does to the index.
-class DamagedIndex : public SqliteDisk, public ::testing::WithParamInterface<const char*> {};
-INSTANTIATE_TEST_SUITE_P(SqliteDisk, DamagedIndex,
-                         ::testing::Values("UPDATE flow_index SET offsets = zeroblob(length(offsets))",
-                                           "DELETE FROM flow_index WHERE key < 65536",
-                                           "UPDATE flow_index SET offsets = substr(offsets, 3) WHERE key < 65536"));
-
-TEST_P(DamagedIndex, HidesNoEntry) {
-    ASSERT_EQ(DiskWriter(folder).contents().end, 0);
-    sql::Database database(file, sql::Database::Access::write);
-    fill_indexed(database, index_block_entries + 100);
-    database.execute(GetParam());
-    const auto entries = DiskReader(folder).read({0, index_block_entries, FlowId{7}});
-    EXPECT_EQ(std::ranges::count_if(entries, [](const StoreEntry& entry) { return entry.position % 1000 == 7; }), 17);
 }
 
 TEST_F(SqliteDisk, AZeroedVersionCostsNoRow) {

@@ -25,14 +25,13 @@ constexpr std::uint64_t lone_row_bytes = 96;
 // Rows that come fast enough to need more share their batches, and take a third of that.
 constexpr std::uint64_t most_reserve = std::uint64_t{1} << 30;
 
-constexpr std::string_view segment_prefix = "segment/";
 constexpr const char* damage_note = "damaged";
 // Batches that were sealed at one instant reach a disk within this of each other, on a switched network.
 constexpr Duration longest_gathering = 400us;
 constexpr const char* note_syncs_note = "note-syncs";
 constexpr const char* uncertainty_note = "uncertainty";
 
-std::string note_name(const Segment& segment) { return fmt::format("{}{:016x}", segment_prefix, segment.from); }
+std::string note_name(const Segment& segment) { return fmt::format("{}{:016x}", segment_note_prefix, segment.from); }
 
 BatchLog::Extent extent_of(const Segment& segment) {
     return {segment.from, segment.to, segment.date(), segment.birth()};
@@ -71,7 +70,7 @@ BatchLog::BatchLog(Store& store, const Retention& retention, GatewayCounters& co
     if (auto kept = find_note<wire::Damage>(found, damage_note); kept && kept->batches.well_formed()) damage_ = *kept;
     for (const auto& [name, note] : found) {
         if (name == uncertainty_note) most_uncertainty_ = from_note<Duration>(note).value_or(most_uncertainty_);
-        if (!name.starts_with(segment_prefix)) continue;
+        if (!name.starts_with(segment_note_prefix)) continue;
         std::optional<Segment> segment = from_note<Segment>(note);
         if (segment && segment->from < segment->to && segment->to <= contents.end && segment->batches.well_formed()) {
             open_.from = open_.to = std::max(open_.to, segment->to);
@@ -272,7 +271,7 @@ void BatchLog::on_written(Instant now, const std::optional<std::string>& error) 
     ++counters_.syncs;
     note_syncs_ = find_note<std::uint64_t>(writing_notes_, note_syncs_note).value_or(note_syncs_);
     for (const auto& [name, note] : writing_trim_.notes) {
-        if (name.starts_with(segment_prefix) && !note.empty()) set_passing_note(name, {});
+        if (name.starts_with(segment_note_prefix) && !note.empty()) set_passing_note(name, {});
     }
     if (writing_bytes_ > 0) ++open_.to;
     open_.bytes += writing_bytes_;
@@ -283,6 +282,14 @@ void BatchLog::on_written(Instant now, const std::optional<std::string>& error) 
         on_synced_(now, waiter.batch, waiter.source);
     }
     writing_waiters_.clear();
+    for (const PackedSegment& packed : store_.take_packed()) {
+        if (!has_segment(packed.from)) continue;
+        Segment segment = index_.take(*index_.starting_at(packed.from));
+        segment.bytes = packed.bytes;
+        segment.form.is_packed = true;
+        set_passing_note(note_name(segment), to_note(segment));
+        index_.add(std::move(segment));
+    }
     const bool full = open_.bytes >= segment_bytes || open_.to - open_.from >= segment_entries;
     if (full || (writing_old_page_ && writing_bytes_ > 0)) close_segment();
     plan_trim();

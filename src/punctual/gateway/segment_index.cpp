@@ -2,7 +2,13 @@
 
 #include <limits>
 
+#include "punctual/gateway/stored_format.hpp"
+
 namespace punctual {
+
+std::optional<Segment> listed_segment(const std::string& name, ByteView note) {
+    return name.starts_with(segment_note_prefix) ? from_note<Segment>(note) : std::nullopt;
+}
 
 void SegmentIndex::add(Segment segment) {
     if (by_position_.contains(segment.from)) return;

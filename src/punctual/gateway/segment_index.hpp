@@ -22,6 +22,11 @@ struct Segment {
     };
     Date made;  ///< The latest that its newest batch can have been made, by the gateways' clocks.
     Date born;  ///< The same by `Expiry::age_clock`, which is later if the gateways' clocks had gone back.
+    struct Form {
+        bool is_packed = false;
+        static auto fields(auto& self) { return std::tie(self.is_packed); }
+    };
+    Form form;
 
     void add(const BatchId& batch, const wire::TimeSpan& batch_times, std::optional<UtcTime> batch_date) {
         batches.add(batch);
@@ -34,12 +39,19 @@ struct Segment {
     /// What it ages from.
     [[nodiscard]] UtcTime birth() const { return std::max(date(), born.time.value_or(UtcTime::min())); }
     static auto fields(auto& self) {
-        return std::tie(self.from, self.to, self.bytes, self.times, self.batches, self.made, self.born);
+        return std::tie(self.from, self.to, self.bytes, self.times, self.batches, self.made, self.born, self.form);
     }
 };
 
 template <>
 inline constexpr bool absent_from_old_files<Segment::Date> = true;
+template <>
+inline constexpr bool absent_from_old_files<Segment::Form> = true;
+
+/// Each closed segment is listed in a note, whose name begins with this.
+inline constexpr std::string_view segment_note_prefix = "segment/";
+/// Nothing if the note is of another kind, empty or damaged.
+std::optional<Segment> listed_segment(const std::string& name, ByteView note);
 
 /// The closed segments of a log in order of date, which after a repair is not the order of position.
 class SegmentIndex {

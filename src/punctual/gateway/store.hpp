@@ -39,8 +39,8 @@ struct StoreWrite {
 struct StoreRead {
     LogPosition from = 0;
     LogPosition to = 0;  ///< Not included.
-    /// A hint: entries that hold nothing of this flow may be left out. A count then can't show that one was lost, so
-    /// the store says so with a last entry that has no bytes.
+    /// A hint: other flows' rows may be left out, and this one's may come in batches whose ids mean nothing. A count
+    /// then can't show that an entry was lost, so the store says so with a last entry that has no bytes.
     std::optional<FlowId> flow;
 };
 
@@ -48,6 +48,12 @@ struct StoreContents {
     LogPosition end = 0;  ///< Where the next entry goes.
     Notes notes;
     std::vector<std::uint8_t> witness;  ///< That of some earlier write, or anything after a power cut.
+};
+
+/// A closed segment that the store now holds in fewer bytes. Its entries read as they did.
+struct PackedSegment {
+    LogPosition from = 0;
+    std::uint64_t bytes = 0;
 };
 
 /// One write and one read may be under way at a time. Neither is answered before the call returns.
@@ -68,6 +74,8 @@ public:
     /// Damage has made it give up every entry before this position, but not its notes. This rises only with a write
     /// that fails, and outlasts a restart.
     [[nodiscard]] virtual LogPosition emptied_to() const { return 0; }
+    /// Those since the last call. A store may pack any segment whose note does not say that it is packed.
+    virtual std::vector<PackedSegment> take_packed() { return {}; }
 };
 
 class StoreHost {

@@ -10,7 +10,7 @@
 namespace punctual {
 
 /// The first byte of every entry and note that is written. Those of earlier versions are read as they are.
-inline constexpr std::uint8_t store_version = 4;
+inline constexpr std::uint8_t store_version = 5;
 
 std::uint32_t checksum(ByteView bytes);
 

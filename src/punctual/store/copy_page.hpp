@@ -9,16 +9,16 @@
 #include "punctual/wire/codec.hpp"
 
 // A running gateway's store is copied a page at a time, oldest rows first, so that no reader holds its writer up.
-// Entries never change, so it is enough that the last page and the notes are of one instant. The copy then differs from
-// the store of that instant only by the entries that were trimmed meanwhile, which its notes no longer list.
+// Entries never change, and a pack takes the place of its last entry, so the pages miss none that is packed meanwhile.
+// It is enough that the last page and the notes are of one instant. The copy then differs from the store of that
+// instant only by what was packed or trimmed after it had been copied.
 namespace punctual {
 
 struct CopyPage {
     /// Where a page begins.
     struct Place {
         LogPosition entry = 0;
-        std::uint64_t index_key = 0;
-        static auto fields(auto& self) { return std::tie(self.entry, self.index_key); }
+        static auto fields(auto& self) { return std::tie(self.entry); }
     };
     struct Row {
         std::uint64_t key = 0;
@@ -32,14 +32,11 @@ struct CopyPage {
     };
 
     std::vector<Row> entries;
-    std::vector<Row> index;
     std::optional<Place> next;  ///< Nothing in the last page, which alone has the next two.
     std::vector<Note> notes;
     std::uint64_t version = 0;
     std::string failure;  ///< Why the store can't be read.
-    static auto fields(auto& self) {
-        return std::tie(self.entries, self.index, self.next, self.notes, self.version, self.failure);
-    }
+    static auto fields(auto& self) { return std::tie(self.entries, self.next, self.notes, self.version, self.failure); }
 };
 
 }  // namespace punctual

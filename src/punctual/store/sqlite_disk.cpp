@@ -6,12 +6,14 @@
 #include <algorithm>
 #include <array>
 #include <limits>
+#include <set>
 #include <thread>
 #include <utility>
 
+#include "punctual/gateway/segment_index.hpp"
 #include "punctual/gateway/stored_format.hpp"
 #include "punctual/gateway/stored_messages.hpp"
-#include "punctual/store/flow_index.hpp"
+#include "punctual/store/database.hpp"
 #include "punctual/store/mended.hpp"
 #include "punctual/store/room.hpp"
 
@@ -31,7 +33,10 @@ constexpr const char* emptied_note = "emptied-to";
 // The log first: one that was left beside a different database would be played into it.
 constexpr std::array file_endings{"-wal", "-shm", "-journal", ""};
 
-// Positions only grow, so each insert touches the last leaf alone.
+// Each sync writes a few whole pages, so pages of 4 KiB wrote 60% more. It has no effect on a store that has tables.
+constexpr const char* page_size = "PRAGMA page_size = 1024;";
+
+// Positions only grow, so each insert touches the last leaf alone. Only versions 1 to 4 have rows in `flow_index`.
 constexpr const char* schema = R"(
     CREATE TABLE entries (position INTEGER PRIMARY KEY, bytes BLOB NOT NULL);
     CREATE TABLE notes (name TEXT PRIMARY KEY, bytes BLOB NOT NULL);
@@ -65,6 +70,7 @@ bool has_store(const fs::path& folder) {
 sql::Database open_for_writing(const fs::path& folder) {
     sql::Database database(file_in(folder), sql::Database::Access::write);
     const bool made = has_schema(database, folder);
+    if (!made) database.execute(page_size);
     // With a write-ahead log, FULL syncs at each commit; NORMAL may lose the last ones to a power cut. EXTRA is the
     // same there, and is also durable if SQLite keeps to a rollback journal, which it may do without an error.
     // Debian builds SQLite to overwrite what is deleted, which would double the cost of trimming.
@@ -123,13 +129,14 @@ struct Failure {
 }  // namespace
 
 struct DiskWriter::Connection {
-    enum class Chores : std::uint8_t { none, trim, trim_and_index };
+    /// The trim touches old pages, and so does emptying the index of an earlier version. A pack needs both to work.
+    enum class Chores : std::uint8_t { none, trim, all };
 
     explicit Connection(const fs::path& folder)
         : database(open_for_writing(folder)), room(database, file_in(folder), blocks) {}
 
-    /// One transaction. The chores are the trim and the index, which touch old pages.
-    std::optional<Failure> attempt(const StoreWrite& write, Chores chores) {
+    /// One transaction.
+    std::optional<Failure> attempt(const StoreWrite& write, Chores chores, const Pack* pack = nullptr) {
         const LogPosition new_end = end + (write.entry.empty() ? 0 : 1);
         try {
             begin.run();
@@ -138,7 +145,7 @@ struct DiskWriter::Connection {
             if (chores != Chores::none && write.trim_from < write.trim_to && new_end > 0) {
                 // The last entry stays, since it is what tells the next start where the log ends.
                 trim.run(write.trim_from, std::min(write.trim_to, new_end - 1));
-                if (chores == Chores::trim_and_index) index.trim(write.trim_from, std::min(write.trim_to, new_end));
+                if (chores == Chores::all) trim_old_index(write.trim_from, write.trim_to);
             }
             if (!write.entry.empty()) append.run(end, view(write.entry));
             for (const auto& [name, bytes] : write.notes) {
@@ -148,18 +155,16 @@ struct DiskWriter::Connection {
                     put_note.run(name, view(bytes));
                 }
             }
-            if (chores == Chores::trim_and_index) index.write_some();
+            if (pack != nullptr) put(*pack);
             room.secure(write.reserve);
             commit.run();
         } catch (const std::runtime_error& error) {
             database.roll_back();
-            index.abandon();
             const auto* of_sqlite = dynamic_cast<const sql::Error*>(&error);
             if (of_sqlite == nullptr) return Failure{error.what()};
             return Failure{error.what(), of_sqlite->is_damage(), of_sqlite->may_pass()};
         }
         stamped = true;
-        if (!write.entry.empty()) index.add(end, write.entry);
         end = new_end;
         for (const auto& [name, bytes] : write.notes) {
             if (bytes.empty()) {
@@ -171,6 +176,20 @@ struct DiskWriter::Connection {
         return std::nullopt;
     }
 
+    /// The entries go first, so that the pack can have their pages.
+    void put(const Pack& pack) {
+        if (count.number(pack.from, pack.to) != pack.to - pack.from) throw std::runtime_error("its entries have gone");
+        trim.run(pack.from, pack.to);
+        append.run(pack.to - 1, view(pack.bytes));
+        trim_old_index(pack.from, pack.to);
+    }
+
+    /// Deletes the rows of `flow_index` for each block of 16,384 entries that ends in this range.
+    void trim_old_index(LogPosition from, LogPosition to) {
+        const auto first_key = [](LogPosition position) { return position >> 14 << 17; };
+        if (first_key(from) < first_key(to)) trim_index.run(first_key(from), first_key(to));
+    }
+
     net::Descriptor blocks;
     sql::Database database;
     Room room;
@@ -180,7 +199,8 @@ struct DiskWriter::Connection {
     sql::Statement trim{database, "DELETE FROM entries WHERE position >= ? AND position < ?"};
     sql::Statement put_note{database, "INSERT INTO notes VALUES (?1, ?2) ON CONFLICT DO UPDATE SET bytes = ?2"};
     sql::Statement remove_note{database, "DELETE FROM notes WHERE name = ?"};
-    FlowIndexWriter index{database};
+    sql::Statement count{database, "SELECT count(*) FROM entries WHERE position >= ? AND position < ?"};
+    sql::Statement trim_index{database, "DELETE FROM flow_index WHERE key >= ? AND key < ?"};
     LogPosition end = end_of(database);
     bool stamped = version_of(database) == store_version;
     Notes notes = notes_in(database);  ///< As on the disk, for a store that has to replace this one.
@@ -231,11 +251,11 @@ StoreContents DiskWriter::contents() { return {connection_->end, connection_->no
 std::optional<std::string> DiskWriter::write(const StoreWrite& write) {
     if (spoilt_) return "its store is damaged, and has yet to be replaced";
     using Chores = Connection::Chores;
-    std::optional<Failure> failure = connection_->attempt(write, Chores::trim_and_index);
+    std::optional<Failure> failure = connection_->attempt(write, Chores::all);
     if (failure && !failure->damage) {
         // The write-ahead log may have had no room to grow.
         connection_->database.checkpoint();
-        failure = connection_->attempt(write, Chores::trim_and_index);
+        failure = connection_->attempt(write, Chores::all);
     }
     // Rows among damaged pages can't be deleted. They are no longer listed, so they only take up their room.
     for (const Chores fewer : {Chores::trim, Chores::none}) {
@@ -246,6 +266,12 @@ std::optional<std::string> DiskWriter::write(const StoreWrite& write) {
     if (failure->damage && (!failure->may_pass || has_lasted()))
         spoilt_ = StoreContents{connection_->end, std::move(connection_->notes)};
     return failure->text;
+}
+
+bool DiskWriter::write_with_pack(const StoreWrite& write, const Pack& pack) {
+    if (spoilt_ || connection_->attempt(write, Connection::Chores::all, &pack)) return false;
+    unreadable_since_.reset();
+    return true;
 }
 
 bool DiskWriter::short_of_room() const { return !spoilt_ && connection_->room.is_short(); }
@@ -267,8 +293,7 @@ void DiskWriter::replace() {
     Buffer mark = blank_record();
     seal_record(mark);
     fresh->end = std::max<LogPosition>(kept.end, 1) - 1;
-    const auto failure =
-        fresh->attempt({kept.end > 0 ? mark : Buffer{}, kept.notes}, Connection::Chores::trim_and_index);
+    const auto failure = fresh->attempt({kept.end > 0 ? mark : Buffer{}, kept.notes}, Connection::Chores::all);
     if (failure) throw std::runtime_error(failure->text);
     connection_ = std::move(fresh);
     spoilt_.reset();
@@ -278,16 +303,16 @@ void DiskWriter::replace() {
 struct DiskReader::Connection {
     explicit Connection(const fs::path& folder) : database(file_in(folder), sql::Database::Access::read) {}
 
-    /// Visits every entry of the range that can be read, until `visit` returns false. False if it had to pass over
-    /// damage.
+    /// Visits every row of the range that can be read, until `visit` returns false. If the range's last position has
+    /// no row, it visits the next one too, which may be a pack that reaches back. False if it had to pass over damage.
     bool scan(LogPosition from, LogPosition to, const std::function<bool(LogPosition, ByteView)>& visit) {
         const auto take = [&](const sql::Statement& row) {
             from = std::max(from, row.number_at(0)) + 1;
-            return visit(row.number_at(0), row.bytes_at(1));
+            return visit(row.number_at(0), row.bytes_at(1)) && from < to;
         };
         for (bool whole = true;; whole = false) {
             try {
-                if (from < to) select.for_each_while(take, from, to);
+                if (from < to) select.for_each_while(take, from);
                 return whole;
             } catch (const sql::Error&) {
                 from = past_damage(from, to);
@@ -318,26 +343,15 @@ struct DiskReader::Connection {
 
     bool readable(LogPosition position) {
         try {
-            select.run(position, position + 1);
+            select.for_each_while([](const sql::Statement& /*row*/) { return false; }, position);
             return true;
         } catch (const sql::Error&) {
             return false;
         }
     }
 
-    /// A damaged index is as good as none.
-    std::optional<std::vector<LogPosition>> find(LogPosition position, FlowId flow) {
-        try {
-            return index.find(position, flow);
-        } catch (const sql::Error&) {
-            return std::nullopt;
-        }
-    }
-
     sql::Database database;
-    sql::Statement select{database,
-                          "SELECT position, bytes FROM entries WHERE position >= ? AND position < ? ORDER BY 1"};
-    FlowIndexReader index{database};
+    sql::Statement select{database, "SELECT position, bytes FROM entries WHERE position >= ? ORDER BY 1"};
 };
 
 DiskReader::DiskReader(const fs::path& folder) : connection_(std::make_unique<Connection>(folder)) {}
@@ -346,30 +360,37 @@ DiskReader::~DiskReader() = default;
 
 std::vector<StoreEntry> DiskReader::read(const StoreRead& read) {
     std::vector<StoreEntry> entries;
-    const auto take = [&](LogPosition position, ByteView bytes) {
-        entries.push_back({position, {bytes.begin(), bytes.end()}});
+    LogPosition found = 0;  // How many positions.
+    connection_->scan(read.from, read.to, [&](LogPosition position, ByteView bytes) {
+        const LogPosition to = std::min(position + 1, read.to);
+        const LogPosition from = std::max(read.from, is_pack(bytes) ? start_of_pack(bytes).value_or(to) : position);
+        if (from >= to) return true;
+        if (!is_pack(bytes)) {
+            entries.push_back({position, {bytes.begin(), bytes.end()}});
+        } else if (read.flow) {
+            std::optional<Buffer> entry = unpack_flow(bytes, *read.flow);
+            if (!entry) return true;
+            if (!entry->empty()) entries.push_back({to - 1, std::move(*entry)});
+        } else {
+            for (StoreEntry& entry : unpack(bytes).value_or(std::vector<StoreEntry>{})) {
+                if (entry.position >= from && entry.position < to) entries.push_back(std::move(entry));
+            }
+        }
+        found += to - from;
         return true;
-    };
-    bool whole = true;
-    for (LogPosition from = read.from, to = 0; from < read.to; from = to) {
-        to = std::min(read.to, from - from % index_block_entries + index_block_entries);
-        const auto positions = read.flow ? connection_->find(from, *read.flow) : std::nullopt;
-        if (!positions) {
-            const std::size_t before = entries.size();
-            connection_->scan(from, to, take);
-            whole &= entries.size() - before == to - from;
-            continue;
-        }
-        for (const LogPosition position : *positions) {
-            if (position < from || position >= to) continue;
-            const std::size_t before = entries.size();
-            connection_->scan(position, position + 1, take);
-            whole &= entries.size() > before;
-        }
-    }
+    });
     // With a flow, the gateway can't tell by counting that something is missing. An entry with no bytes tells it.
-    if (!whole && read.flow) entries.push_back({read.to - 1, {}});
+    if (read.flow && found != read.to - read.from) entries.push_back({read.to - 1, {}});
     return entries;
+}
+
+std::vector<StoreEntry> DiskReader::read_as_stored(LogPosition from, LogPosition to) {
+    std::vector<StoreEntry> rows;
+    connection_->scan(from, to, [&](LogPosition position, ByteView bytes) {
+        if (position < to) rows.push_back({position, {bytes.begin(), bytes.end()}});
+        return true;
+    });
+    return rows;
 }
 
 // No statement is open during a visit. One that was would keep the writer from using its log again.
@@ -386,7 +407,18 @@ bool DiskReader::for_each_entry(const std::function<void(ByteView)>& visit) {
             if (page_bytes >= listing_page_bytes) next = position + 1;
             return next == end;
         });
-        for (const Buffer& entry : page) visit(entry);
+        for (const Buffer& row : page) {
+            if (!is_pack(row)) {
+                visit(row);
+            } else if (const auto entries = unpack(row)) {
+                // The page before may have had some of them, if they were packed in between.
+                for (const StoreEntry& entry : *entries) {
+                    if (entry.position >= from) visit(entry.bytes);
+                }
+            } else {
+                whole = false;
+            }
+        }
         from = next;
     }
     return whole;
@@ -410,26 +442,12 @@ CopyPage DiskReader::read_page(CopyPage::Place from) try {
     database.execute("BEGIN");
     CopyPage page;
     std::size_t page_bytes = 0;
-    const auto take = [&](std::vector<CopyPage::Row>& rows, std::uint64_t& next, std::uint64_t key, ByteView bytes) {
-        rows.push_back({key, {bytes.begin(), bytes.end()}});
-        next = std::max(next, key) + 1;
-        page_bytes += sizeof(key) + bytes.size();
+    connection_->scan(from.entry, connection_->end(), [&](LogPosition position, ByteView bytes) {
+        page.entries.push_back({position, {bytes.begin(), bytes.end()}});
+        from.entry = std::max(from.entry, position) + 1;
+        page_bytes += sizeof(position) + bytes.size();
         return page_bytes < copy_page_bytes;
-    };
-    connection_->scan(from.entry, connection_->end(),
-                      std::bind_front(take, std::ref(page.entries), std::ref(from.entry)));
-    try {
-        const auto take_index = [&](const sql::Statement& row) {
-            return take(page.index, from.index_key, row.number_at(0), row.bytes_at(1));
-        };
-        if (page_bytes < copy_page_bytes) {
-            sql::Statement(database, "SELECT key, offsets FROM flow_index WHERE key >= ? ORDER BY 1")
-                .for_each_while(take_index, std::uint64_t{from.index_key});
-        }
-    } catch (const sql::Error& error) {
-        // A damaged index is as good as none.
-        if (!error.is_damage()) throw;
-    }
+    });
     if (page_bytes >= copy_page_bytes) {
         page.next = from;
         return page;
@@ -443,6 +461,7 @@ CopyPage DiskReader::read_page(CopyPage::Place from) try {
 
 struct DiskCopy::Connection {
     sql::Database database;
+    std::set<LogPosition> packs;  ///< By their starts.
 };
 
 DiskCopy::DiskCopy(const fs::path& folder) {
@@ -450,21 +469,29 @@ DiskCopy::DiskCopy(const fs::path& folder) {
     erase_disk(folder);
     connection_ = std::make_unique<Connection>(Connection{{file_in(folder), sql::Database::Access::write}});
     connection_->database.execute(
-        fmt::format("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; BEGIN; {}", schema));
+        fmt::format("{} PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; BEGIN; {}", page_size, schema));
 }
 
 DiskCopy::~DiskCopy() = default;
 
 void DiskCopy::add(const CopyPage& page) {
     sql::Database& database = connection_->database;
-    for (const auto& [table, rows] : {std::pair{"entries", &page.entries}, {"flow_index", &page.index}}) {
-        sql::Statement insert(database,
-                              fmt::format("INSERT OR REPLACE INTO {} VALUES (?, coalesce(?, x''))", table).c_str());
-        for (const CopyPage::Row& row : *rows) insert.run(row.key, view(row.bytes));
+    sql::Statement insert(database, "INSERT OR REPLACE INTO entries VALUES (?, coalesce(?, x''))");
+    for (const CopyPage::Row& row : page.entries) {
+        if (const auto start = is_pack(row.bytes) ? start_of_pack(row.bytes) : std::nullopt) {
+            sql::Statement(database, "DELETE FROM entries WHERE position BETWEEN ? AND ?").run(*start, row.key);
+            connection_->packs.insert(*start);
+        }
+        insert.run(row.key, view(row.bytes));
     }
     if (page.next) return;
-    sql::Statement insert(database, "INSERT INTO notes VALUES (?, coalesce(?, x''))");
-    for (const CopyPage::Note& note : page.notes) insert.run(note.name, view(note.bytes));
+    sql::Statement put_note(database, "INSERT INTO notes VALUES (?, coalesce(?, x''))");
+    for (const CopyPage::Note& note : page.notes) {
+        std::optional<Segment> segment = listed_segment(note.name, note.bytes);
+        const bool was_packed_later = segment && segment->form.is_packed && !connection_->packs.contains(segment->from);
+        if (was_packed_later) segment->form.is_packed = false;
+        put_note.run(note.name, ByteView(was_packed_later ? to_note(*segment) : note.bytes));
+    }
     database.execute(fmt::format("PRAGMA user_version = {}; COMMIT;", page.version));
 }
 

@@ -10,6 +10,7 @@
 #include "punctual/net/files.hpp"
 #include "punctual/net/machine_clock.hpp"
 #include "punctual/store/copy_page.hpp"
+#include "punctual/store/pack.hpp"
 
 // A gateway's disk as a SQLite database in a folder of its own. Every call here blocks.
 namespace punctual {
@@ -25,6 +26,8 @@ public:
     StoreContents contents();
     /// Durable when it returns, unless it returns an error.
     std::optional<std::string> write(const StoreWrite& write);
+    /// The same, and the pack replaces its entries. False if it has changed nothing, as when those have been trimmed.
+    bool write_with_pack(const StoreWrite& write, const Pack& pack);
     /// As in `Store`, after the last write.
     [[nodiscard]] bool short_of_room() const;
     [[nodiscard]] bool has_room_to_spare() const;
@@ -62,6 +65,8 @@ public:
 
     /// Leaves out what can't be read.
     std::vector<StoreEntry> read(const StoreRead& read);
+    /// The same, but packs come as they are.
+    std::vector<StoreEntry> read_as_stored(LogPosition from, LogPosition to);
     /// The visits may take any time. False if it had to leave out something that can't be read.
     bool for_each_entry(const std::function<void(ByteView)>& visit);
     /// Nothing if it is absent or among damaged pages.

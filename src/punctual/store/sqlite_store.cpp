@@ -11,10 +11,16 @@
 #include <sstream>
 #include <thread>
 
-#include "punctual/store/sqlite_disk.hpp"
+#include "punctual/store/packer.hpp"
 #include "punctual/wire/codec.hpp"
 
 namespace punctual {
+namespace {
+
+/// A segment each time is 10 MiB/s, which keeps up with repair. The 16 GiB of an earlier release take half an hour.
+constexpr Duration packing_period = 25ms;
+
+}  // namespace
 
 struct SqliteStore::Parts {
     Parts(std::filesystem::path given_folder, std::function<void(Answer)> given_post, const Opening& opening)
@@ -22,6 +28,7 @@ struct SqliteStore::Parts {
           post(std::move(given_post)),
           writer(folder),
           owed(opening ? opening(writer) : Notes{}),
+          packer(writer.contents().notes),
           reader(folder),
           set_aside(writer.set_aside()),
           emptied_to(writer.emptied_to()) {}
@@ -35,8 +42,9 @@ struct SqliteStore::Parts {
 
     std::optional<std::string> write(StoreWrite& write) {
         write.notes.insert(owed.begin(), owed.end());
-        std::optional<std::string> error = writer.write(write);
+        std::optional<std::string> error = packer.write(writer, write);
         if (!error) owed.clear();
+        if (!error) pack_in_time();
         if (!error && !write.witness.empty()) keep_witness(std::move(write.witness));
         if (writer.spoilt()) {
             const std::scoped_lock lock(reader_mutex);
@@ -54,6 +62,22 @@ struct SqliteStore::Parts {
         room_to_spare = writer.has_room_to_spare();
         emptied_to = writer.emptied_to();
         return error;
+    }
+
+    /// Packs are made on the reading thread, so that no sync waits for one.
+    void pack_in_time() {
+        if (net::machine_now() < packs_at || !packer.has_work() || is_packing.exchange(true)) return;
+        packs_at = net::machine_now() + packing_period;
+        asio::post(reading, [this] {
+            try {
+                const std::scoped_lock lock(reader_mutex);
+                if (!reader) reader.emplace(folder);
+                packer.prepare(*reader);
+            } catch (const std::runtime_error&) {
+                // The segment stays as it is, and the gateway's own reads tell what is wrong.
+            }
+            is_packing = false;
+        });
     }
 
     /// The witness's file may be on another disk than the store, and no sync must wait for that one.
@@ -96,6 +120,9 @@ struct SqliteStore::Parts {
     std::function<void(Answer)> post;
     DiskWriter writer;
     Notes owed;
+    Packer packer;
+    net::MachineTime packs_at;
+    std::atomic<bool> is_packing = false;
     std::mutex reader_mutex;
     std::optional<DiskReader> reader;
     std::mutex news_mutex;
@@ -182,6 +209,10 @@ bool SqliteStore::short_of_room() const { return parts_ && parts_->short_of_room
 bool SqliteStore::has_room_to_spare() const { return parts_ && parts_->room_to_spare; }
 
 LogPosition SqliteStore::emptied_to() const { return parts_ ? parts_->emptied_to.load() : 0; }
+
+std::vector<PackedSegment> SqliteStore::take_packed() {
+    return parts_ ? parts_->packer.take_packed() : std::vector<PackedSegment>{};
+}
 
 std::optional<std::filesystem::path> SqliteStore::take_set_aside() {
     if (!parts_) return std::nullopt;

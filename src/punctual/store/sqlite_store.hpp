@@ -35,6 +35,7 @@ public:
     [[nodiscard]] bool short_of_room() const override;
     [[nodiscard]] bool has_room_to_spare() const override;
     [[nodiscard]] LogPosition emptied_to() const override;
+    std::vector<PackedSegment> take_packed() override;
 
     /// For a backup: `answer` gets the page, encoded, and where the next begins. It comes as an `Answer` does.
     void read_page(CopyPage::Place from, std::function<void(Buffer, std::optional<CopyPage::Place>)> answer);
