@@ -1,3 +1,4 @@
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include "gateway/cluster.hpp"
@@ -265,6 +266,52 @@ TEST(Audit, AnEntryOutlastsAFloodOfRefusalsWhileNoDiskWorks) {
     for (const std::string& line : refusals)
         counted += line.find(" more since ") == std::string::npos ? 1 : std::stoul(line.substr(line.find(' ')));
     EXPECT_EQ(counted, flood);
+}
+
+TEST(Audit, TheTrailOutlivesTheReadingsOfItsTimeAndARestart) {
+    Cluster cluster(3, {.retention = {.bytes = 1 << 20}});
+    std::vector<std::string> names;
+    while (names.size() < 5) names.push_back(fmt::format("client-{}", names.size()));
+    cluster.act(0, [&](WiredSide& side, Instant now) { side.revoke(now, names); });
+    cluster.run_with_readings(3s, 3ms);
+    const UtcTime later = cluster.utc();
+    const Serial last = *cluster.on_disk(1).rbegin();
+    while (cluster.on_disk(1).contains(last)) cluster.run_with_readings(5s, 3ms);
+    cluster.power_off(1);
+    cluster.start(1);
+    cluster.run_for(2s);
+
+    wire::HistoryRequest request{.flow = wire::audit_flow, .kind = wire::RowKind::audit, .to = later, .limit = 2};
+    std::vector<std::string> revoked;
+    for (wire::HistoryReply page{.more = true}; page.more; request.from_serial = page.rows.back().serial + 1) {
+        page = cluster.ask(1, request);
+        ASSERT_FALSE(page.rows.empty());
+        // No peer would refill it if this disk were new.
+        EXPECT_THAT(page.gap, HasSubstr("retention"));
+        for (const wire::HistoryRow& row : page.rows) revoked.push_back(wire::audit_entry(row).detail);
+    }
+    EXPECT_THAT(revoked, ::testing::UnorderedElementsAreArray(names));
+    request.from_serial = 0;
+    request.from = later;
+    request.to = cluster.utc();
+    EXPECT_THAT(cluster.ask(1, request).rows, IsEmpty());
+}
+
+TEST(Audit, NoNumberOfRefusalsDisplacesAChangeFromTheArchive) {
+    const auto row = [](AuditEvent event, std::size_t second) {
+        return wire::audit_row({UtcTime{second * 1s}, event, "ann", "GW-1", "no"}, std::to_string(second));
+    };
+    Notes notes;
+    Notes none;
+    AuditArchive archive(none, notes);
+    archive.add(row(AuditEvent::change, 0));
+    for (std::size_t second = 1; second <= AuditArchive::most_of_an_event + 10; ++second)
+        archive.add(row(AuditEvent::refusal, second));
+    std::erase_if(notes, [](const auto& note) { return note.second.empty(); });
+    EXPECT_EQ(notes.size(), 1 + AuditArchive::most_of_an_event);
+    const auto oldest = AuditArchive(notes, none).find({UtcTime{}, UtcTime{11s}}, 0, 100);
+    EXPECT_THAT(oldest, ::testing::UnorderedElementsAre(::testing::Field(&wire::HistoryRow::at, UtcTime{}),
+                                                        ::testing::Field(&wire::HistoryRow::at, UtcTime{11s})));
 }
 
 }  // namespace

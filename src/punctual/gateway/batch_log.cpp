@@ -60,7 +60,8 @@ BatchLog::BatchLog(Store& store, const Retention& retention, GatewayCounters& co
       on_synced_(std::move(on_synced)),
       expiry_(retention, contents.notes, trim_.notes),
       misdating_(contents.notes, next_notes_),
-      last_changes_(contents.notes, next_notes_) {
+      last_changes_(contents.notes, next_notes_),
+      audit_archive_(contents.notes, next_notes_) {
     found = std::move(contents.notes);
     witness_at_start_ = std::move(contents.witness);
     note_syncs_ = find_note<std::uint64_t>(found, note_syncs_note).value_or(0);
@@ -196,6 +197,7 @@ void BatchLog::add_to(Entry& entry, const wire::Batch& batch, UtcTime date, std:
     encode(entry.bytes, batch);
     entry.waiters.push_back({batch.id, batch.times, date, birth, source});
     for_each_row(batch, [&](const BatchRow& row) {
+        if (row.kind == wire::RowKind::audit) audit_archive_.add(row.whole(batch));
         const Duration overhang = row.uncertainty - row.before_end;
         if (overhang <= most_uncertainty_) return;
         most_uncertainty_ = 2 * std::min(overhang, longest_uncertainty);

@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "punctual/gateway/audit_archive.hpp"
 #include "punctual/gateway/config.hpp"
 #include "punctual/gateway/counters.hpp"
 #include "punctual/gateway/expiry.hpp"
@@ -114,6 +115,7 @@ public:
     [[nodiscard]] const Expiry& expiry() const { return expiry_; }
     [[nodiscard]] const Misdating& misdating() const { return misdating_; }
     [[nodiscard]] const LastChanges& last_changes() const { return last_changes_; }
+    [[nodiscard]] const AuditArchive& audit_archive() const { return audit_archive_; }
     /// Whether rows of this time may have been trimmed.
     [[nodiscard]] bool is_past_retention(UtcTime time) const { return expiry_.is_past(expiry_.trimmed(), time); }
     [[nodiscard]] bool is_crowded() const { return !store_.has_room_to_spare(); }
@@ -200,6 +202,7 @@ private:
     std::uint64_t note_syncs_ = 0;
     Misdating misdating_;
     LastChanges last_changes_;
+    AuditArchive audit_archive_;
     /// Each becomes a segment of its own, so that it is trimmed by its own date. They take turns with live batches.
     std::deque<Entry> old_pages_;
     bool writing_old_page_ = false;

@@ -2,11 +2,15 @@
 
 #include <algorithm>
 
+#include "punctual/wire/audit_rows.hpp"
+
 namespace punctual {
 namespace {
 
 constexpr std::size_t max_requests = 64;
 constexpr std::size_t max_page_bytes = std::size_t{2} << 20;
+// The archive's rows are all taken in one event of the gateway's loop.
+constexpr std::uint32_t max_audit_page_rows = 2'000;
 // Every page carries them all.
 constexpr std::size_t max_changes = 10'000;
 // A controller's mark reaches the gateways within this, or else they have set its grants aside. So a reading's own row
@@ -40,7 +44,8 @@ wire::TimeSpan read_for(const wire::HistoryRequest& request) {
 bool HistorySearch::ask(const wire::HistoryRequest& request) {
     if (requests_.size() == max_requests) return false;
     requests_.push_back(request);
-    requests_.back().limit = std::clamp(request.limit, 1U, max_page_rows);
+    requests_.back().limit =
+        std::clamp(request.limit, 1U, request.kind == wire::RowKind::audit ? max_audit_page_rows : max_page_rows);
     if (requests_.size() == 1) start();
     return true;
 }
@@ -62,6 +67,10 @@ void HistorySearch::start() {
     unread_ = log_.overlapping(read_for(request));
     std::reverse(unread_.begin(), unread_.end());
     listed_to_ = log_.end();
+    if (request.flow == wire::audit_flow && request.kind == wire::RowKind::audit) {
+        for (wire::HistoryRow& row : log_.audit_archive().find(span(), request.from_serial, request.limit + 1))
+            add_to_page(std::move(row));
+    }
     read_next();
 }
 
@@ -117,12 +126,7 @@ void HistorySearch::take(const BatchLog::Extent& extent, const std::vector<wire:
             if (!is_wanted(request, row.kind) || !times.overlaps(searched(request))) return;
             const auto [lowest, highest] = range.value_or(std::pair{row.serial, row.serial});
             range = {std::min(lowest, row.serial), std::max(highest, row.serial)};
-            if (row.serial < request.from_serial) return;
-            add_once(rows_, row.whole(batch));
-            if (rows_.size() > request.limit) {
-                rows_.erase(std::prev(rows_.end()));
-                reply_.more = true;
-            }
+            if (row.serial >= request.from_serial) add_to_page(row.whole(batch));
         });
     }
     if (tells_of_loss) {
@@ -130,6 +134,13 @@ void HistorySearch::take(const BatchLog::Extent& extent, const std::vector<wire:
     } else {
         survey_[extent.from] = {extent.to, range};
     }
+}
+
+void HistorySearch::add_to_page(wire::HistoryRow row) {
+    add_once(rows_, std::move(row));
+    if (rows_.size() <= requests_.front().limit) return;
+    rows_.erase(std::prev(rows_.end()));
+    reply_.more = true;
 }
 
 void HistorySearch::take_change(wire::HistoryRow change) {

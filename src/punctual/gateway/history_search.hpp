@@ -39,6 +39,7 @@ private:
     void start();
     void read_next();
     void take(const BatchLog::Extent& extent, const std::vector<wire::Batch>& batches);
+    void add_to_page(wire::HistoryRow row);
     void take_change(wire::HistoryRow change);
     void on_short_read(const BatchLog::Extent& extent);
     void finish();
