@@ -101,6 +101,30 @@ TEST_P(ZeroedPages, LeaveAListingWholeOnceTheirRowsAreBack) {
     EXPECT_TRUE(read_back(folder, [](FlowId, Serial, const Payload&) {}));
 }
 
+TEST_F(BadDisk, AZeroedPageOfAPackCostsOnlyItsSegmentAndStopsNoTrim) {
+    {
+        RunningLog running(folder, 0);
+        running.can_be_packed = true;
+        ASSERT_EQ(running.add(100), 100);
+        running.pack_all();
+    }
+    // The third page of the first row's overflow.
+    zero_pages(query("SELECT pageno FROM dbstat WHERE name = 'entries' AND path LIKE '%+000002' ORDER BY path LIMIT 1"),
+               1);
+    const LogPosition lost = query("SELECT min(position) + 1 FROM entries");
+    EXPECT_EQ(readable().size(), 100 - lost);
+    {
+        RunningLog running(folder, 100);
+        running.scrub();
+        EXPECT_EQ(running.log.damaged().size(), lost);
+    }
+    RunningLog running(folder, 100, {.bytes = mib});
+    running.can_be_packed = true;
+    EXPECT_EQ(running.add(400), 400);
+    running.pack_all();
+    EXPECT_EQ(running.counters.failed_syncs, 0);
+}
+
 TEST_F(BadDisk, AStoreThatCanTakeNoEntryIsReplacedAndItsNotesAreKept) {
     {
         RunningLog running(folder, 0);
@@ -235,6 +259,35 @@ TEST_F(FullDisk, CostsNoRowOfAnHourEvenAcrossRestarts) {
     again.add(half_an_hour, 10);
     EXPECT_EQ(again.log.holdings().size(), 2 * half_an_hour + 1);
     EXPECT_EQ(again.counters.failed_syncs, 0);
+}
+
+TEST_F(FullDisk, AStoreIsPackedWithinItsOwnRoomAndThenHoldsMore) {
+    std::size_t held_unpacked = 0;
+    {
+        RunningLog running(folder, 0);
+        running.add(200);
+        fill();
+        running.add(200);
+        held_unpacked = running.log.holdings().size();
+    }
+    fill();
+    {
+        RunningLog running(folder, 400);
+        running.can_be_packed = true;
+        fill();
+        // These close the last segment with batches that can't be packed.
+        ASSERT_EQ(running.add(20), 20);
+        for (int round = 0; round < 39; ++round) {
+            ASSERT_EQ(running.add(20), 20);
+            running.pack_all(running.log.end() - 20);
+        }
+        EXPECT_EQ(running.counters.failed_syncs, 0);
+        EXPECT_GT(running.counters.trims_for_room, 0);
+    }
+    RunningLog again(folder, 1200);
+    again.scrub();
+    EXPECT_EQ(again.counters.torn_entries, 0);
+    EXPECT_GT(again.log.holdings().size(), 2 * held_unpacked);
 }
 
 TEST_F(FullDisk, AReserveLeavesAsMuchOfASmallDiskFreeAsItTakes) {

@@ -58,10 +58,10 @@ public:
         for (log.flush(now()); log.writing(); log.flush(now())) answer();
     }
 
-    /// Writes until every closed segment is packed.
-    void pack_all() {
+    /// Writes until every closed segment that ends after `from` is packed.
+    void pack_all(LogPosition from = 0) {
         const auto is_packed = [&] {
-            for (LogPosition at = 0; const Segment* segment = log.segment_from(at); at = segment->to) {
+            for (LogPosition at = from; const Segment* segment = log.segment_from(at); at = segment->to) {
                 if (log.has_segment(segment->from) && !segment->form.is_packed) return false;
             }
             return true;
