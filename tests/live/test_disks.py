@@ -62,8 +62,9 @@ class Disks(ServingTest):
         file = self.state / "gateways/GW-1/disk/store.sqlite"
         with contextlib.closing(sqlite3.connect(file)) as database:
             pages, = database.execute("PRAGMA page_count").fetchone()
+            page_bytes, = database.execute("PRAGMA page_size").fetchone()
         with open(file, "r+b") as store:
-            store.seek((pages - 3) * 4096)
+            store.seek(pages * page_bytes - 3 * 4096)
             store.write(bytes(2 * 4096))
         self.assertIn("is damaged. The rest is listed", self.punctual("stored", file.parents[1], status=1))
         self.assertLess(self.stored("GW-1"), before)

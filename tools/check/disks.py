@@ -8,7 +8,7 @@ from pathlib import Path
 
 from check.cast import Cast
 
-PAGE_BYTES = 4096
+BLOCK_BYTES = 4096
 
 
 def put_back(copy: Path, folder: Path) -> None:
@@ -22,13 +22,14 @@ def put_back(copy: Path, folder: Path) -> None:
 
 
 def damage(disk: Path) -> None:
-    """Zeroes two pages in the middle of the store."""
+    """Zeroes two of the disk's blocks in the middle of the store."""
     file = disk / "store.sqlite"
     with contextlib.closing(sqlite3.connect(file)) as database:
         pages, = database.execute("PRAGMA page_count").fetchone()
+        page_bytes, = database.execute("PRAGMA page_size").fetchone()
     with open(file, "r+b") as store:
-        store.seek(pages // 2 * PAGE_BYTES)
-        store.write(bytes(2 * PAGE_BYTES))
+        store.seek(pages // 2 * page_bytes)
+        store.write(bytes(2 * BLOCK_BYTES))
 
 
 def make_small(folder: Path, cleanup: contextlib.ExitStack) -> None:
@@ -43,7 +44,7 @@ def fill(folder: Path) -> None:
     if not folder.is_mount():
         raise ValueError(f"{folder} shares its file system")
     with contextlib.suppress(OSError), open(folder / "filler", "ab", buffering=0) as filler:
-        while filler.write(bytes(16 * PAGE_BYTES)):
+        while filler.write(bytes(16 * BLOCK_BYTES)):
             pass
 
 
