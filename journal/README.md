@@ -25,10 +25,10 @@ To see why the system has its shape, read these five first: [a schedule instead 
 
 ## Gateways and disks
 
-- **Storing a reading:** [two disks](two-disks.md); [repair](repair-and-doubt.md); [damaged and full disks](bad-and-full-disks.md); [backups](backups.md); [what may be deleted or claimed](trusting-a-disk.md); [rows' ages and reserved room](ages-and-reserves.md)
+- **Storing a reading:** [two disks](two-disks.md); [repair](repair-and-doubt.md); [damaged and full disks](bad-and-full-disks.md); [packed segments](packed-segments.md); [backups](backups.md); [what may be deleted or claimed](trusting-a-disk.md); [rows' ages and reserved room](ages-and-reserves.md)
 - **History:** [store ids](store-ids.md); [when a new disk counts](enrolment.md); [witnesses of a rollback](witnesses.md); [controllers that fall silent](silent-controllers.md); [one sync for three batches](shared-syncs.md); [its speed for many flows](history-of-many-flows.md), and [exporting and following it](history-export.md); [how a payload keeps its units](labelled-payloads.md); [valves' fail-safe actions and readings' quality](fail-safe-reports.md), and [why a flow does](kept-units.md); [columns that nothing reads](ignored-columns.md)
 - **Changing the lists:** [while the plant runs](live-changes.md); [reported watchdogs](reported-watchdogs.md); [telling them apart](telling-lists-apart.md); [lists and revocations by majority](lists-by-majority.md); [one set of rules](one-set-of-rules.md); [rival lists](rival-lists.md); [what `provision` holds back](holding-back.md)
-- **Rights:** [roles and the audit trail](roles-and-audit.md)
+- **Rights:** [roles and the audit trail](roles-and-audit.md); [a trial of those, backups and OPC UA](control-room-trial.md)
 - **Keys and counters:** [the state folder](keys-and-state.md); [retiring keys and authorities](retiring-keys-and-authorities.md); [closing holes on the air](attacks-on-the-air.md); [revocations that a gateway cannot know of](revoking-without-a-witness.md); [boot counters that go back](lost-boot-counters.md); [serials and secrecy](serials-and-secrecy.md); [end-to-end tags in full](end-to-end-tags.md)
 - **Processes and links:** [clocks, sockets and threads](live-cluster.md); [silent and slow peers](silent-peers.md); [a restart with many readers](restart-with-many-readers.md); [one controller behind many gateways](controller-speed.md)
 - **Without a stop:** [tagged fields](tagged-wire.md); [renewing certificates](renewing-certificates.md); [renewing keys](renewing-keys.md); [adding and removing gateways](changing-gateways.md); [changing the channels](changing-channels.md)

@@ -39,7 +39,7 @@ Each further subscriber costs its own encoding, on the same core. Stopped for 0.
 ## The trial
 
 A model that had not written it used it from the manual, with open reads. An anonymous write moved nothing. A frozen sensor was stale after 0.3 s and bad after 0.8 s, and history was uncertain while the gateways were frozen.
-It saw no admitted flow and tried no signed write, so only the tests cover those.
+It saw no admitted flow and tried no signed write, which [a later trial](control-room-trial.md) did. That also has figures from a live alarm.
 
 ## What it does not do
 

@@ -54,6 +54,6 @@ It found one client's repeats counted once by each gateway, and three misleading
 
 ## What it does not do
 
-- The trail ages with the readings, by default after 7 days. A longer life needs a log of its own in the store.
+- Past retention, the trail is [kept only on the disks that had it](control-room-trial.md#a-longer-life-for-the-audit-trail).
 - Whoever has the state folder can give any name, and can issue a credential unrecorded while no gateway is in reach.
 - A gateway that was off records a revocation or a change that it finds in its folder when it starts. A query that leaves out the first time then shows the second.
