@@ -7,6 +7,8 @@
 namespace punctual::mesh {
 namespace {
 
+/// A crowd or a fade lets some try through sooner.
+constexpr Duration least_outage = 1s;
 /// News older than this ends a rest.
 constexpr Duration stale_news = 1s;
 /// The windows that a device with a working appointment takes in a cycle. More would crowd out the leaves.
@@ -411,10 +413,21 @@ void Upward::on_queued(Instant now, const Message& message) {
     shedding_.on_offered(rank_of(message), encoded_bits(message) + 2);
 }
 
+/// What a hop has learnt of its room while its parent led nowhere would keep flows shed for many seconds afterwards.
+void Upward::forget_outage(Instant now, const LinkState& parent) {
+    if (WaysUp::is_closed(now, parent) || parent.failing_since() < now - least_outage) had_outage_ = true;
+    if (!ways_.works(now, parent) || !std::exchange(had_outage_, false)) return;
+    shedding_ = {};
+    ways_.success = 1;
+    bounds_.forget_tries();
+    bounds_.on_plan(false);
+}
+
 void Upward::review_load(Instant now) {
     const Duration cycle = clock_.timing.cycle();
     if (now < reviewed_at_ + Shedding::review_cycles * cycle) return;
     const Instant last = std::exchange(reviewed_at_, now);
+    if (!ways_.all().empty()) forget_outage(now, *ways_.all().front().link);
     // Nothing is gained by shedding for an outage, and the flows would be slow to return after it.
     if (last == Instant::min() || ways_.cut_off_since() < now - cycles_before_search * cycle) {
         shedding_ = {};

@@ -103,6 +103,7 @@ private:
     void note_left_behind(Instant now, const Option& here);
     [[nodiscard]] double bits_per_cycle() const { return ways_.capacity() * density_; }
     void learn_density(const Slot& slot, const Packer& packer, double packed_bits);
+    void forget_outage(Instant now, const LinkState& parent);
     void review_load(Instant now);
     /// A window that is taken for one message is no turn of those that are waiting for the appointment.
     [[nodiscard]] bool is_turn_of_all(const Slot& slot) const;
@@ -117,6 +118,7 @@ private:
     Shedding shedding_;
     WindowBackoff backoff_;
     WindowBackoff spill_backoff_;
+    bool had_outage_ = false;  ///< Of the way through the parent, since that last worked.
     Instant reviewed_at_ = Instant::min();
     Instant own_flow_shed_at_ = Instant::min();
     std::vector<Option> windows_;  ///< As last listed.
