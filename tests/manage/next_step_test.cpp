@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "punctual/mesh/manage/repairs.hpp"
+
 namespace punctual::mesh::next_step_test {
 namespace {
 
@@ -142,7 +144,7 @@ TEST_F(NextStep, IsAPatchHoweverManyRelaysDieTogether) {
 
 TEST_F(NextStep, WhileAirIsShortLeavesADeadRelaysChildrenToRescueLinksThatWork) {
     plan(100);
-    view.loads[gateway].is_busy = true;
+    view.loads[gateway].is_full = true;
     hear(18s, {relay});
     lose(20s, child, relay);
     hear(29s, {child, sibling, Address{4}});
@@ -151,8 +153,28 @@ TEST_F(NextStep, WhileAirIsShortLeavesADeadRelaysChildrenToRescueLinksThatWork) 
     EXPECT_TRUE(step(32s).patch);
     hear(33s, {child, sibling, Address{4}});
     EXPECT_EQ(step(33s), Step());
-    view.loads[gateway].is_busy = false;
+    view.loads[gateway].is_full = false;
     EXPECT_TRUE(step(33s).patch);
+}
+
+TEST_F(NextStep, IsNothingForWhatAGatewaysOutageHasBroken) {
+    plan(10);
+    view.lists.gateways = {gateway};
+    const NoiseReport noise = to_report(ByChannel<float>(), view.hardware);
+    for (const Address node : {relay, child}) view.survey.add({node, 0, noise}, true);
+    Repairs repairs(view);
+    const auto lose_with_noise = [&](Duration at, Address node, Address neighbour, Duration ready_since) {
+        const DeviceReport news{
+            .purpose = DeviceReport::Purpose::news, .held = edition, .noise = noise, .losses = {{neighbour, true}}};
+        repairs.on_report(Instant{at}, node, news, Instant{ready_since});
+    };
+    view.ready.clear();
+    lose_with_noise(30s, child, relay, 20s);
+    view.ready = {{gateway}};
+    lose_with_noise(41s, relay, gateway, 40s);
+    EXPECT_EQ(step(42s), Step());
+    lose_with_noise(44s, relay, gateway, 40s);
+    EXPECT_TRUE(step(44s).patch);
 }
 
 TEST_F(NextStep, HoldsALinkOutForLongerAfterEachRelapse) {

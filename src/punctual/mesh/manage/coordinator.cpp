@@ -382,8 +382,7 @@ void Coordinator::on_traffic(Instant now, std::size_t body_bytes) {
 }
 
 void Coordinator::on_command(Instant now, std::size_t payload_bytes) {
-    const Timing timing(view_.hardware);
-    load_.add(now, to_ms(timing.slot_ticks(command_overhead_bytes + payload_bytes) * timing.tick));
+    on_traffic(now, command_overhead_bytes + payload_bytes);
 }
 
 void Coordinator::send_grant(Instant now, const Grant& grant) {
@@ -540,7 +539,8 @@ void Coordinator::tell_status(Instant now) {
         (acting_->surveyed || is_planned_for()))
         own.ready = {view_.self, *group_, static_cast<std::uint8_t>(radios_)};
     own.load = view_.loads[view_.self] = {static_cast<std::uint16_t>(std::min(100 * load_.at(now), 1e4)),
-                                          acting_ && acting_->courier.is_busy(now)};
+                                          acting_ && acting_->courier.is_full(now),
+                                          acting_ && acting_->courier.has_an_alarm(now)};
     if (own.ready) ready_at_[view_.self] = {*own.ready, now};
     for (auto& [address, peer] : peers_) {
         if (std::exchange(peer.told, own) != own || now >= peer.told_at + status_gap) {

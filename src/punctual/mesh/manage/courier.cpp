@@ -143,7 +143,9 @@ void Courier::list_deliveries(Instant now) {
     }
     if (begun.empty()) bypasses_.clear();
     const Part* own = view_.deployment.find(view_.self);
-    if (own != nullptr && std::exchange(surge_edition_, own->edition()) != own->edition()) surge_.on_new_plan(now);
+    if (own != nullptr && std::exchange(surge_edition_, own->edition()) != own->edition())
+        surge_.on_new_plan(now,
+                           std::ranges::any_of(view_.loads, [](const auto& load) { return load.second.has_an_alarm; }));
     // It may be cut off from the gateways that have taken its devices over, and would take them back.
     if (!view_.is_ready(view_.self)) return;
     const auto list = [&](const Region& region, Need need) {
@@ -207,8 +209,6 @@ double Courier::fullness(Instant now) const {
     const double busy = traffic_.at(now) / static_cast<double>(radios_);
     return std::clamp((busy - light_traffic) / (full_traffic - light_traffic), 0.0, 1.0);
 }
-
-bool Courier::is_busy(Instant now) const { return std::max(fullness(now), surge_.at(now)) > 0.5; }
 
 /// If the usual way keeps failing, a relay may be dead.
 std::vector<Address> Courier::choose_way(Instant now, const Part& part, int tries) {

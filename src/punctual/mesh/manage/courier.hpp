@@ -20,10 +20,12 @@ public:
     void reconsider(Instant now) { list_at_ = std::min(list_at_, now); }
     /// It is alive and still lacks its part, so the next try need not wait long.
     void on_asked(Instant now, Address device);
-    /// The gateway has received a data frame. The more there are, the less air is left for plans.
+    /// The gateway has received a data frame, or is to send a command. The more there are, the less air is left for
+    /// plans.
     void on_traffic(Instant now, std::size_t body_bytes);
-    /// As in `GatewayLoad`.
-    [[nodiscard]] bool is_busy(Instant now) const;
+    /// These two are for `GatewayLoad`.
+    [[nodiscard]] bool is_full(Instant now) const { return fullness(now) > 0.5; }
+    [[nodiscard]] bool has_an_alarm(Instant now) const { return surge_.at(now) > 0.5; }
     void send_grant(Instant now, Address device, const Grant& grant);
     void run(Instant now);
     [[nodiscard]] Instant next_wakeup() const;

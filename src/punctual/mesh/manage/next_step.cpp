@@ -208,7 +208,8 @@ bool is_crowded(Instant now, const PlantView& view, const Region& region) {
 
 bool is_short_of_air(const PlantView& view, const Region& region) {
     return !is_small(view, region) && std::ranges::any_of(region.members.gateways, [&](const PlannedGateway& gateway) {
-        return view.loads.contains(gateway.address) && view.loads.at(gateway.address).is_busy;
+        const auto load = view.loads.find(gateway.address);
+        return load != view.loads.end() && (load->second.is_full || load->second.has_an_alarm);
     });
 }
 

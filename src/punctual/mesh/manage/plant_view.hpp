@@ -54,9 +54,10 @@ struct Holding {
 
 struct GatewayLoad {
     std::uint16_t percent = 0;  ///< Of one radio's time, for its messages.
-    bool is_busy = false;       ///< Its radios are full, or its cell is in an alarm.
+    bool is_full = false;
+    bool has_an_alarm = false;  ///< As `Surge` tells it.
 
-    static auto fields(auto& self) { return std::tie(self.percent, self.is_busy); }
+    static auto fields(auto& self) { return std::tie(self.percent, self.is_full, self.has_an_alarm); }
 };
 
 /// Versions count the milliseconds of network time.

@@ -62,15 +62,20 @@ bool Repairs::has_help_coming(Instant now, Address device) const {
 void Repairs::on_report(Instant now, Address node, const DeviceReport& report, Instant ready_since) {
     using enum DeviceReport::Purpose;
     // Patches for what a gateway's outage has broken would spoil the plan for its return. Real losses are told again.
-    const auto follows_outage = [&](const LinkLoss& loss) {
-        const bool is_away =
-            std::ranges::binary_search(view_.lists.gateways, loss.neighbour) && !view_.is_ready(loss.neighbour);
-        return loss.is_used && (is_away || now < ready_since + outage_echo);
+    const bool is_recent = now < ready_since + outage_echo;
+    const auto is_outage = [&](Address neighbour) {
+        return std::ranges::binary_search(view_.lists.gateways, neighbour) && (is_recent || !view_.is_ready(neighbour));
     };
-    const bool is_echo = !report.noise && std::ranges::any_of(report.losses, follows_outage);
+    const bool is_in_a_dead_cell = view_.has_a_plan(node) && view_.way_in_force(now, node).empty();
+    const auto follows_outage = [&](const LinkLoss& loss) {
+        return loss.is_used && (is_recent || is_in_a_dead_cell || is_outage(loss.neighbour));
+    };
+    // A node whose noise has ever changed tells it in all its news.
+    const bool has_new_noise = report.noise && view_.survey.differs(node, *report.noise, view_.hardware);
+    const bool is_echo = !has_new_noise && report.purpose == news && std::ranges::any_of(report.losses, follows_outage);
     const Part* part = view_.deployment.find(node);
     view_.health.on_report(now, node, part != nullptr ? part->parent : std::nullopt, report, [&](Address neighbour) {
-        return is_echo || is_explained(now, view_, node, report, neighbour);
+        return is_echo || is_outage(neighbour) || is_explained(now, view_, node, report, neighbour);
     });
     if (is_echo) return;
     for (const auto& [one, other] : strays_.on_report(now, node, report)) on_changed_link(now, one, other);
@@ -80,8 +85,7 @@ void Repairs::on_report(Instant now, Address node, const DeviceReport& report, I
         on_newcomer(now, node, report);
     if (has_part) newcomers_.erase(node);
     if (report.purpose == ask && !report.held && view_.is_current(node)) view_.health.on_restart(now, node);
-    if (report.purpose == news && report.noise && view_.survey.differs(node, *report.noise, view_.hardware))
-        view_.health.on_changed_noise(now, node);
+    if (report.purpose == news && has_new_noise) view_.health.on_changed_noise(now, node);
 }
 
 void Repairs::on_correction(Instant now, const RadioReport& report) {

@@ -21,8 +21,9 @@ public:
     }
 
     /// Another plan gives the gateway other devices, so the usual level is learnt anew. An alarm goes on meanwhile.
-    void on_new_plan(Instant now) {
-        first_ratio_ = at(now) > 0 ? ratio(now) : 1;
+    /// A gateway that has had no traffic yet takes its peers' word for that.
+    void on_new_plan(Instant now, bool peers_have_an_alarm) {
+        first_ratio_ = at(now) > 0 ? ratio(now) : usual_ == 0 && peers_have_an_alarm ? full_ratio : 1;
         began_at_ = never;
     }
 
