@@ -61,17 +61,23 @@ TEST(CommandRouter, GoesRoundBusyRelaysOnlyIfTheDeadlineLeavesTimeForIt) {
     EXPECT_TRUE(crosses_the_wall(60ms));
 }
 
-TEST(MakePlan, AGatewayWhoseOneRadioIsHalfTakenByCommandsPreemptsNothing) {
+TEST(MakePlan, AGatewayWhoseRadiosAreHalfTakenByCommandsPreemptsNothing) {
     PlanningTask task = grid_task(7, 7, {24}, 3);
-    task.gateways.front().radios = 1;
-    for (const Address device : task.devices) add_flow(task, number(device), Direction::down, 100ms, 60ms);
+    task.gateways.front().radios = 2;
+    for (const Address device : task.devices) {
+        add_flow(task, number(device), Direction::down, 50ms, 60ms);
+        add_flow(task, number(device), Direction::up, 25ms, 120ms);
+    }
     const Plan plan = make_plan(task).result;
     const NodePlan& gateway = plan.at(24);
-    ASSERT_FALSE(gateway.incoming.empty());
+    for (const int radio : {0, 1})
+        ASSERT_GT(std::ranges::count(gateway.incoming, radio, &IncomingAppointment::radio), 0);
     for (const Link& link : gateway.links) {
         for (const FarWindow& window : link.windows) {
-            for (const IncomingAppointment& slot : gateway.incoming)
+            for (const IncomingAppointment& slot : gateway.incoming) {
+                if (slot.radio != window.radio) continue;
                 ASSERT_LE(window.longest, scheduler::in_cycle(slot.start - window.start));
+            }
         }
     }
 }

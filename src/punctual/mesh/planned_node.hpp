@@ -14,7 +14,8 @@ public:
     void on_frame(Instant now, std::size_t radio, const Reception& reception) override {
         const std::optional<FrameKind> kind = kind_of(reception.frame);
         if (kind == FrameKind::data || kind == FrameKind::clock) return data_.on_frame(now, radio, reception);
-        if (kind == FrameKind::joining && reception.frame.destination != broadcast) data_.acknowledge_loudly(now);
+        if (data_.is_overheard(reception.frame)) return;
+        if (kind == FrameKind::joining && reception.frame.destination != broadcast) data_.on_contender(now);
         if (kind) joining_.on_frame(now, radio, reception);
     }
     void on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result) override {

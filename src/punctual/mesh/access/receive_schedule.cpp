@@ -6,6 +6,7 @@ void ReceiveSchedule::set_plan(const NodePlan& plan) {
     windows_ = plan.windows;
     const std::vector<Incoming> before = std::exchange(incoming_, {});
     for (const IncomingAppointment& appointment : plan.incoming) {
+        if (appointment.is_polled()) continue;
         const auto kept = std::ranges::find(before, appointment, &Incoming::plan);
         incoming_.push_back(kept != before.end() ? *kept : Incoming{appointment});
     }

@@ -6,6 +6,12 @@ namespace punctual::mesh {
 
 /// One chance to send a frame: a turn of an appointment, or of a neighbour's window.
 struct Slot {
+    /// Of the answer to a poll, which comes before its appointment's turn.
+    struct Polled {
+        std::uint8_t channel = 0;  ///< Among the appointment's.
+        Instant planned_arrival;   ///< That of the turn.
+    };
+
     LinkState* link = nullptr;
     std::uint8_t index = 0;  ///< Among the link's appointments, or its windows.
     bool appointed = false;
@@ -16,7 +22,9 @@ struct Slot {
     std::size_t body_bytes = 0;
     /// When a reading that goes in it reaches a gateway, by the plan.
     Instant arrival;
+    std::optional<Polled> polled;
 
+    [[nodiscard]] Instant planned_arrival() const { return polled ? polled->planned_arrival : arrival; }
     [[nodiscard]] bool holds(std::size_t bits) const { return data_overhead_bits + bits <= byte_bits * body_bytes; }
 };
 

@@ -55,9 +55,18 @@ Instant SlotRunner::next_wakeup() const {
     return first;
 }
 
+Instant SlotRunner::first_booked(std::size_t radio, Booking::Claim claim) const {
+    Instant first = never;
+    for (const Booking& booking : radios_.at(radio).bookings) {
+        if (booking.claim >= claim) first = std::min(first, first_bit(booking));
+    }
+    return first;
+}
+
 std::optional<Instant> SlotRunner::booked_until(std::size_t radio, Instant from, Instant until) const {
     for (const Booking& booking : radios_.at(radio).bookings) {
         const Slot& slot = booking.slot;
+        if (booking.claim == Booking::Claim::poll) continue;
         if (!slot.appointed && from < end_of(slot) && until + timing_.interframe > slot.first_bit) return end_of(slot);
     }
     return std::nullopt;

@@ -12,6 +12,7 @@ namespace punctual::mesh {
 struct Booking {
     /// Of two that overlap, the later in this list has the radio.
     enum class Claim : std::uint8_t {
+        poll,
         errand,
         window_up,
         command,
@@ -21,7 +22,7 @@ struct Booking {
         preempting_command,
     };
 
-    Slot slot;  ///< An answer has no link.
+    Slot slot;  ///< A bare poll has no link, and neither has the answer to a question for the clock.
     Claim claim = Claim::errand;
 };
 
@@ -45,12 +46,16 @@ public:
     [[nodiscard]] Instant next_wakeup() const;
     /// When the radio could send again after the slot.
     [[nodiscard]] Instant end_of(const Slot& slot) const;
-    /// The end of the first booked window that overlaps this time, if any does.
+    /// The first bit of the first booking that has at least this claim, or `never`.
+    [[nodiscard]] Instant first_booked(std::size_t radio, Booking::Claim claim) const;
+    /// The end of the first booked window that overlaps this time, if any does. Polls that can wait don't count.
     [[nodiscard]] std::optional<Instant> booked_until(std::size_t radio, Instant from, Instant until) const;
 
     void on_wakeup(Instant now, Duration late);
     /// The radio can start no frame before then.
     void on_taken(std::size_t radio, Instant until);
+    /// What it was taken for is over sooner.
+    void on_released(std::size_t radio) { radios_.at(radio).free_from = radios_[radio].acknowledged; }
     /// It is acknowledging a frame until then.
     void on_received(std::size_t radio, Instant until);
     void on_too_late(std::size_t radio, Instant first_bit);

@@ -76,6 +76,7 @@ public:
           sender(config, gateway != nullptr, radios, clock, guard, watch, drops),
           acknowledger(config.address, gateway != nullptr, radios, clock, guard,
                        [this](Instant at, std::size_t radio) { return word(at, radio); }),
+          self_(config.address),
           full_power_dbm_(config.hardware.tx_power_dbm),
           schedule_(radios, clock),
           seen_(gateway ? seen_by_a_gateway : seen_by_a_device),
@@ -83,6 +84,9 @@ public:
           listener_(listener),
           drops_(drops) {}
 
+    [[nodiscard]] bool is_overheard(const Frame& frame) const {
+        return !gateway && frame.destination != self_ && frame.destination != broadcast;
+    }
     [[nodiscard]] bool is_running() const { return active_ && has_time_; }
     [[nodiscard]] const NodePlan* active() const { return active_ ? &active_->plan : nullptr; }
 
@@ -129,7 +133,8 @@ public:
         return missing;
     }
 
-    void acknowledge_loudly(Instant now) {
+    void on_contender(Instant now) {
+        sender.pause_polls(now);
         if (!active_ || active_->plan.ack_power_dbm >= full_power_dbm_) return;
         if (std::exchange(loud_until_, now + loud_cycles * clock.timing.cycle()) == never)
             acknowledger.set_power(static_cast<float>(full_power_dbm_));
@@ -164,7 +169,8 @@ public:
 
     void on_frame(Instant now, std::size_t radio, const Reception& reception) {
         if (!is_running()) return;
-        if (kind_of(reception.frame) == FrameKind::clock) return sender.on_answer(reception);
+        if (kind_of(reception.frame) == FrameKind::clock) return on_poll_or_clock(now, radio, reception);
+        if (is_overheard(reception.frame)) return;
         DataFrame data;
         const std::optional<HopGuard::Opened> opened = guard.open(reception, data);
         sender.on_received(radio, reception, opened && data.asks_clock && !data.has_only_parcels());
@@ -179,6 +185,7 @@ public:
         watch.on_tag(now, true);
         if (opened->lost_before > 0) sender.reconsider();
         const IncomingAppointment* appointment = schedule_.on_frame(radio, reception, data.next_channel);
+        const bool is_polled = sender.ends_exchange(reception, static_cast<Leftover>(data.next_channel));
         if (!data.list.messages.empty()) {
             const bool is_full =
                 appointment != nullptr &&
@@ -188,9 +195,9 @@ public:
             last_went_down_ = data.list.messages.front().goes_down();
             using Room = Acknowledger::Room;
             acknowledger.on_messages(now, radio,
-                                     is_full                  ? Room::full_appointment
-                                     : appointment != nullptr ? Room::appointment
-                                                              : Room::window);
+                                     is_full                               ? Room::full_appointment
+                                     : appointment != nullptr || is_polled ? Room::appointment
+                                                                           : Room::window);
             take_messages(now, radio, reception.frame.source, data.list);
         } else if (appointment != nullptr && std::exchange(last_went_down_, false)) {
             acknowledger.refresh(radio);
@@ -253,18 +260,19 @@ public:
         if (!is_running()) return from;
         for (const Instant last = from + 2 * clock.timing.cycle(); from < last;) {
             std::optional<Instant> taken = sender.booked_until(radio, from, from + length);
-            const auto avoid = [&](Tick start, Tick ticks) {
-                const Duration slot = ticks * clock.timing.tick;
+            const auto avoid = [&](TickSpan span) {
+                const auto start = static_cast<Tick>(span.start);
+                const Duration slot = span.length * clock.timing.tick;
                 const Duration before = clock.timing.first_bit(0);
                 const Instant begins =
                     clock.next(start, from - slot + before + clock.timing.tick / 4).first_bit - before;
                 if (begins < from + length) taken = std::max(taken.value_or(from), begins + slot);
             };
             for (const IncomingAppointment& slot : active_->plan.incoming) {
-                if (slot.radio == radio) avoid(slot.start, slot.length);
+                if (slot.radio == radio && !slot.is_polled()) avoid(span_of(slot));
             }
             if (const LinkState* parent = sender.ways_up().appointed()) {
-                for (const Appointment& slot : parent->plan.appointments) avoid(slot.start, slot.length);
+                for (const Appointment& slot : parent->plan.appointments) avoid(span_of(slot));
             }
             if (!taken) return from;
             from = *taken;
@@ -352,6 +360,18 @@ private:
         acknowledger.stop();
     }
 
+    void on_poll_or_clock(Instant now, std::size_t radio, const Reception& reception) {
+        Reception carried = reception;
+        const std::optional<Poll> poll = take_poll(carried.frame);
+        if (poll) sender.on_poll(now, reception, *poll);
+        if (is_overheard(reception.frame)) return;
+        if (!poll) return sender.on_answer(reception);
+        if (kind_of(carried.frame) != FrameKind::data) return;
+        // The radio's acknowledgement follows the whole frame.
+        sender.on_received(radio, reception, false);
+        on_frame(now, radio, carried);
+    }
+
     void take_messages(Instant now, std::size_t radio, Address from, MessageList& list) {
         if (gateway) {
             gateway->last_received = now;
@@ -390,6 +410,7 @@ private:
         return {up, has_reopened};
     }
 
+    Address self_;
     double full_power_dbm_;
     Instant loud_until_ = never;
     ReceiveSchedule schedule_;
@@ -423,6 +444,8 @@ DataPlane::~DataPlane() = default;
 void DataPlane::on_frame(Instant now, std::size_t radio, const Reception& reception) {
     logic_->on_frame(now, radio, reception);
 }
+
+bool DataPlane::is_overheard(const Frame& frame) const { return logic_->is_overheard(frame); }
 
 void DataPlane::run(Instant now) { logic_->run(now); }
 
@@ -498,7 +521,7 @@ void DataPlane::doubt_parent(Instant now) { logic_->sender.doubt_parent(now); }
 
 void DataPlane::mark_dead_end() { logic_->is_dead_end = true; }
 
-void DataPlane::acknowledge_loudly(Instant now) { logic_->acknowledge_loudly(now); }
+void DataPlane::on_contender(Instant now) { logic_->on_contender(now); }
 
 void DataPlane::close_windows(bool closed) { logic_->close_windows(closed); }
 

@@ -28,8 +28,11 @@ public:
 
     /// For `FrameKind::data` and `FrameKind::clock`.
     void on_frame(Instant now, std::size_t radio, const Reception& reception);
-    /// For a while it uses full power. The planned power reaches only the planned senders, and not one that contends.
-    void acknowledge_loudly(Instant now);
+    /// A frame has come outside the plan. For a while acknowledgements have full power, since the planned power reaches
+    /// only the planned senders. Polls pause too.
+    void on_contender(Instant now);
+    /// Whether the frame is for another node. A polled device hears those too, since a poll may ride in them.
+    [[nodiscard]] bool is_overheard(const Frame& frame) const;
     void run(Instant now);
     [[nodiscard]] Instant next_wakeup() const;
 

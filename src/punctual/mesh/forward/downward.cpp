@@ -251,6 +251,15 @@ Few<Slot, most_radios> Downward::choose(Instant now, RadiosFree free) {
     return choose_command_slots(now, {commands.data(), commands.size()}, free, clock_, fitted_, random_);
 }
 
+Instant Downward::latest_start(Instant now) const {
+    Instant latest = never;
+    for (const Queued& item : queue_.items()) {
+        if (!item.waits(Direction::down)) continue;
+        if (const Heading to = heading(now, item, now); to.fits()) latest = std::min(latest, to.latest);
+    }
+    return latest;
+}
+
 void Downward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& parcels, const HopWatch& watch) {
     enum class Tier : std::uint8_t { fitting, unfit, spare };
     boost::container::small_vector<std::tuple<Tier, std::uint8_t, Instant, Queued*>, 16> order;

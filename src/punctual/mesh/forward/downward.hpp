@@ -31,6 +31,8 @@ public:
 
     /// At most one slot for each radio and each link.
     Few<Slot, most_radios> choose(Instant now, RadiosFree free);
+    /// The last first bit with which the bound of every waiting command still fits, or `never`.
+    [[nodiscard]] Instant latest_start(Instant now) const;
     void pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& parcels, const HopWatch& watch);
     /// Before the queue lets go of the slot's messages.
     void on_try(Instant now, const Slot& slot, bool delivered);

@@ -84,7 +84,10 @@ Sender::Sender(const StationConfig& config, bool is_gateway, SharedRadios& radio
       clocks_(config.address, radios, clock, guard, config.hardware.clock_ppm),
       runner_(radios.count(), clock.timing),
       tries_(radios.count()),
-      errands_(radios.count(), clock, runner_, clocks_, watch, random_) {}
+      errands_(radios.count(), clock, runner_, clocks_, watch, random_),
+      span_(clock),
+      poller_(clock),
+      fitted_polls_(config.fitted->polls) {}
 
 void Sender::set_plan(Instant now, const NodePlan& plan) {
     stop();
@@ -123,6 +126,9 @@ void Sender::set_plan(Instant now, const NodePlan& plan) {
     ways_up_.set_links(links_);
     bounds_up_.on_plan(is_whole);
     downward_.set_plan(plan, links_);
+    poller_.set_plan(plan);
+    span_.set_link(ways_up_.appointed());
+    radios_[0].set_overhearing(span_.is_polled());
     planned_at_ = now;
     list_broken_links(now);
 }
@@ -141,6 +147,7 @@ void Sender::reconsider() {
 void Sender::stop() {
     runner_.clear();
     errands_.clear();
+    span_.stop();
     reconsider();
 }
 
@@ -150,6 +157,7 @@ void Sender::submit(Instant now, const Message& message, Address from) {
     if (from == broadcast && message.is_reading() && message.expires < now + clock_.timing.cycle())
         links_.front().needs_close_clock = true;
     queue_.push(now, message, from);
+    hold_up_commands(now);
     if (sent_.size() > room_for_sent()) sent_.trim(now, room_for_sent());
     expiry_ = std::min(expiry_, message.expires);
     must_plan_ = true;
@@ -191,12 +199,15 @@ void Sender::expire(Instant now) {
 
 void Sender::run(Instant now) {
     expire(now);
+    watch_span(now);
     for (std::size_t radio = 0; radio < tries_.size(); ++radio) {
         while (const std::optional<SlotRunner::Due> due = runner_.take_due(now, radio)) {
             const Slot& slot = due->booking.slot;
             must_plan_ = true;
+            if (slot.polled) span_.on_answer_due();
             if (due->may_go && is_free_for(now, due->booking)) {
-                slot.link != nullptr ? send(now, slot) : send_answer(slot);
+                const bool is_answer = due->booking.claim == Booking::Claim::answer;
+                slot.link != nullptr ? send(now, slot) : is_answer ? send_answer(slot) : send_poll(now);
             } else if (slot.link != nullptr && !slot.link->goes_down()) {
                 upward_.on_missed(slot);
             }
@@ -208,7 +219,7 @@ void Sender::run(Instant now) {
 Instant Sender::errands_due() const { return std::max(errands_.next_wakeup(), allowance_.open_to_errands_at()); }
 
 Instant Sender::next_wakeup() const {
-    return must_plan_ ? Instant::min() : std::min({runner_.next_wakeup(), errands_due(), expiry_});
+    return must_plan_ ? Instant::min() : std::min({runner_.next_wakeup(), errands_due(), expiry_, span_.next_wakeup()});
 }
 
 std::optional<Instant> Sender::booked_until(std::size_t radio, Instant from, Instant until) const {
@@ -217,6 +228,9 @@ std::optional<Instant> Sender::booked_until(std::size_t radio, Instant from, Ins
         if (const Instant end = answer->first_bit + clock_.timing.frame_time(ClockExchange::answer_bytes); from < end)
             return end;
     }
+    // Whoever waits for an exchange must be back before the next poll is ordered.
+    if (const Duration lead = 2 * clock_.timing.turn; from + lead < poller_.busy_until())
+        return poller_.busy_until() - lead;
     return runner_.booked_until(radio, from, until);
 }
 
@@ -246,9 +260,12 @@ void Sender::plan(Instant now) {
         errands_.set_probe(now, *hop, *hop ? downward_.present_link(now, **hop) : up != nullptr ? up->link : nullptr);
     }
     now < allowance_.open_to_errands_at() ? errands_.reconsider() : errands_.book(now, links_, parcels_);
+    book_poll(now);
 }
 
 void Sender::book_appointment(Instant now) {
+    if (span_.answer()) runner_.book({*span_.answer(), Booking::Claim::preempting_command});
+    if (span_.is_polled()) return;
     const bool has_parcel = std::ranges::any_of(
         parcels_.items(), [](const ParcelQueue::Held& held) { return held.parcel.direction == Direction::up; });
     const bool has_probe = errands_.probes(ways_up_.appointed());
@@ -292,7 +309,8 @@ void Sender::send(Instant now, const Slot& slot) {
     sent.asks_clock = !data.has_only_parcels() && errands_.should_ask(now, slot, !data.list.messages.empty());
     sent.is_probe = errands_.probes(&link);
     if (is_errand || sent.asks_clock) errands_.reconsider();
-    const bool keeps_alive = slot.appointed && (!link.is_broken() || now >= link.retry_at() || sent.is_probe);
+    const bool keeps_alive =
+        slot.appointed && (!link.is_broken() || now >= link.retry_at() || sent.is_probe || slot.polled);
     if (is_empty && !sent.asks_clock && !(has_clock && (keeps_alive || is_errand))) return;
     // Without the neighbour's clock, only a question can be sealed. One that has parcels gets no answer.
     data.asks_clock = sent.asks_clock || !has_clock;
@@ -304,8 +322,9 @@ void Sender::send(Instant now, const Slot& slot) {
         const ChannelSearch& search = link.appointments[slot.index].search;
         const std::size_t channels = appointment.channels.size();
         const std::uint8_t present = search.choose(slot.cycle, channels, 0).channel;
-        sent.choice = search.choose(slot.cycle, channels, link.best_channel(now, slot.index, present));
-        data.next_channel = sent.choice.next;
+        sent.choice = slot.polled ? ChannelSearch::Choice{slot.polled->channel, slot.polled->channel}
+                                  : search.choose(slot.cycle, channels, link.best_channel(now, slot.index, present));
+        data.next_channel = slot.polled ? number(upward_.leftover(now)) : sent.choice.next;
         channel = appointment.channels[sent.choice.channel];
         far_radio = appointment.far_radio;
     } else {
@@ -323,6 +342,7 @@ void Sender::send(Instant now, const Slot& slot) {
     transmission.frame.destination = link.plan.gateway ? radio_address(*link.plan.gateway, far_radio) : neighbour;
     transmission.message_bytes = message_bytes(data, transmission.frame);
     transmission.traffic_share = traffic_share(data.list.messages, parcel_bits(data));
+    if (!data.asks_clock) add_poll(now, link, transmission);
     sent.slot.body_bytes = transmission.frame.body.size();
     tries_[slot.radio] = sent;
     runner_.on_taken(slot.radio, slot.first_bit + clock_.timing.guard);
@@ -345,6 +365,7 @@ void Sender::send_answer(const Slot& slot) {
 
 bool Sender::read_acknowledgement(Instant now, LinkState& link, const AckBody& body) {
     const Address neighbour = link.plan.neighbour;
+    if (!body.empty()) link.long_ack_at = now;
     if (body.empty() || !guard_.clock_doubt(now, neighbour)) return true;
     const std::optional<AckNews> bytes = guard_.open_ack(now, neighbour, body);
     const std::optional<News> news = bytes ? decode_news(*bytes) : std::nullopt;
@@ -386,6 +407,7 @@ void Sender::on_transmit_done(Instant now, std::size_t radio, const TransmitResu
     must_plan_ = true;
     const bool acknowledged = result.outcome == TransmitResult::Outcome::acknowledged;
     if (result.outcome == TransmitResult::Outcome::too_late) runner_.on_too_late(radio, ended.slot.first_bit);
+    if (result.transmissions == 0 && has_just_polled_) runner_.on_released(radio);
     const std::optional<std::uint8_t> frame = acknowledged ? guard_.on_acknowledged(ended.neighbour) : std::nullopt;
     if (acknowledged) {
         runner_.on_taken(radio, result.started_at + timing.frame_time(ended.slot.body_bytes) + timing.turn +

@@ -4,6 +4,8 @@
 
 #include "punctual/core/fading_rate.hpp"
 #include "punctual/core/hot_memory.hpp"
+#include "punctual/mesh/access/polled_span.hpp"
+#include "punctual/mesh/access/poller.hpp"
 #include "punctual/mesh/access/slot_runner.hpp"
 #include "punctual/mesh/forward/air_allowance.hpp"
 #include "punctual/mesh/forward/downward.hpp"
@@ -37,6 +39,11 @@ public:
     /// A data frame has come, which the radio is now acknowledging.
     void on_received(std::size_t radio, const Reception& reception, bool asks_clock);
     void on_answer(const Reception& reception);
+    void on_poll(Instant now, const Reception& reception, const Poll& poll);
+    /// A node that has no slots is calling, and would seldom get a word in between polls.
+    void pause_polls(Instant now);
+    /// After `on_received`, for an authentic frame. Returns whether it is the answer to this gateway's last poll.
+    bool ends_exchange(const Reception& reception, Leftover left);
 
     /// Only gives up what has run out of time. `run` does so too.
     void expire(Instant now);
@@ -85,6 +92,17 @@ private:
     [[nodiscard]] bool is_free_for(Instant now, const Booking& booking) const;
     void send_answer(const Slot& slot);
 
+    // These are in sender_polls.cpp.
+    [[nodiscard]] Poller::Limits poll_limits(Instant now) const;
+    void book_poll(Instant now);
+    void send_poll(Instant now);
+    /// Lets a poll ride in the frame, if any child is listening.
+    void add_poll(Instant now, const LinkState& link, Transmission& transmission);
+    void begin_exchange(Instant now, const Poller::Exchange& exchange, Frame& frame);
+    /// The commands that have just come must wait for the exchange that is under way, which is a delay of their hop.
+    void hold_up_commands(Instant now);
+    void watch_span(Instant now);
+
     void on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result) override;
     /// Whether the neighbour has taken the frame.
     bool read_acknowledgement(Instant now, LinkState& link, const AckBody& body);
@@ -121,6 +139,12 @@ private:
     std::vector<std::optional<Try>> tries_;  ///< By radio.
     AirAllowance allowance_;
     Errands errands_;
+    PolledSpan span_;
+    Poller poller_;
+    const Fitted::Polls& fitted_polls_;
+    std::optional<Poller::Exchange> booked_poll_;
+    Instant polls_paused_until_ = Instant::min();
+    bool has_just_polled_ = false;  ///< In the last frame.
     BrokenLinks broken_links_;
     FadingRate readings_{2s};  ///< That are submitted.
     Instant planned_at_;

@@ -343,13 +343,30 @@ void Upward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& pa
         if (!packer.add(message)) continue;
         item->radio = slot.radio;
         item->tries = std::min<std::uint8_t>(item->tries, UINT8_MAX - 1) + 1;
-        item->planned_arrival = std::min(item->planned_arrival, slot.arrival);
+        item->planned_arrival = std::min(item->planned_arrival, slot.planned_arrival());
         packed_bits += item->bits;
     }
     if (!has_parcels) parcels.pack(slot, packer);
     if (is_turn_of_all(slot)) note_left_behind(now, here);
     if (slot.appointed && packed_bits > 0) learn_density(slot, packer, packed_bits);
-    packer.part_tags_if_room();
+    // The time that a shorter answer saves goes to the next poll.
+    if (!slot.polled) packer.part_tags_if_room();
+}
+
+Leftover Upward::leftover(Instant now) const {
+    const Duration cycle = clock_.timing.cycle();
+    Leftover left = Leftover::none;
+    double bits = 0;
+    for (const Queued& item : queue_.items()) {
+        if (!item.waits(Direction::up)) continue;
+        left = Leftover::patient;
+        if (item.message.is_spare()) continue;
+        // It might miss the next span, and a further poll in this one would still be in time.
+        if (item.message.has_deadline() && item.turn < now + cycle * 3 / 2 && item.turn > now + cycle / 3)
+            return Leftover::urgent;
+        bits += item.bits;
+    }
+    return bits > fitted_.resting_fill * bits_per_cycle() ? Leftover::plenty : left;
 }
 
 void Upward::learn_density(const Slot& slot, const Packer& packer, double packed_bits) {

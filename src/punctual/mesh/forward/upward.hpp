@@ -12,6 +12,7 @@
 #include "punctual/mesh/forward/shedding.hpp"
 #include "punctual/mesh/forward/ways_up.hpp"
 #include "punctual/mesh/forward/window_backoff.hpp"
+#include "punctual/mesh/frame/poll.hpp"
 #include "punctual/mesh/link/hop_watch.hpp"
 #include "punctual/mesh/plan/fitted.hpp"
 
@@ -34,6 +35,8 @@ public:
     /// The radio was not free for a slot.
     void on_missed(const Slot& slot);
     void pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& parcels, const HopWatch& watch);
+    /// After `pack`, for the answer to a poll.
+    [[nodiscard]] Leftover leftover(Instant now) const;
     /// Before the queue lets go of the slot's messages.
     void on_try(Instant now, const Slot& slot, bool delivered);
     void on_objection(Instant now, const Objection& objection) { merging_.on_objection(now, objection); }

@@ -9,7 +9,7 @@ namespace punctual::mesh {
 inline constexpr std::size_t most_parcels = 6;
 
 struct DataFrame {
-    /// In an appointment: which of its channels the next cycle uses.
+    /// In an appointment: which of its channels the next cycle uses. In answer to a poll: a `Leftover`.
     std::uint8_t next_channel = 0;
     /// The receiver is to answer with a statement of its clock.
     bool asks_clock = false;

@@ -13,7 +13,7 @@ inline constexpr std::uint8_t air_version = 7;
 /// The first field of every frame's body.
 enum class FrameKind : std::uint8_t {
     data,     ///< In a planned slot, under the hop key.
-    clock,    ///< The answer to a data frame that asks for its receiver's clock, under the hop key.
+    clock,    ///< The answer to a data frame that asks for its receiver's clock, under the hop key. Or a `Poll`.
     beacon,   ///< Network time and the survey, under the join key.
     joining,  ///< Whatever else goes without a plan, under the join key: calls for a beacon, and parcels.
 };

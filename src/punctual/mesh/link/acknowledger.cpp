@@ -28,6 +28,12 @@ constexpr int cycles_after_refusal = 5;
 
 }  // namespace
 
+bool may_answer_with_news(const SlotClock& clock, const LinkState& link, Instant first_bit) {
+    const Instant last = first_bit + clock.timing.frame_time(max_body_bytes / 2);
+    const auto is_news = [&](Instant at) { return is_news_cycle(link.plan.neighbour, clock.cycle_at(at)); };
+    return is_news(first_bit) || is_news(last) || last > link.long_ack_at + bare_cycles * clock.timing.cycle();
+}
+
 Acknowledger::Acknowledger(Address self, bool is_gateway, SharedRadios& radios, const SlotClock& clock,
                            const HopGuard& guard, Ask ask)
     : self_(self),

@@ -7,6 +7,7 @@
 #include "punctual/core/hot_memory.hpp"
 #include "punctual/mesh/access/shared_radios.hpp"
 #include "punctual/mesh/access/slot_clock.hpp"
+#include "punctual/mesh/link/link_state.hpp"
 #include "punctual/mesh/link/repeats.hpp"
 
 namespace punctual::mesh {
@@ -15,6 +16,9 @@ namespace punctual::mesh {
 constexpr bool is_news_cycle(Address receiver, Cycle cycle, int every = cycles_per_long_ack) {
     return (cycle + number(receiver)) % every == 0;
 }
+
+/// A sender's guess whether a frame that begins then gets a long acknowledgement. It can't foresee urgent news.
+bool may_answer_with_news(const SlotClock& clock, const LinkState& link, Instant first_bit);
 
 /// Keeps each radio loaded with its acknowledgement.
 ///

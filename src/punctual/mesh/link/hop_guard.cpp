@@ -29,7 +29,7 @@ constexpr std::size_t ack_tag_bytes = long_ack_bytes - ack_news_bytes;
 /// A sender that has been silent for so long has probably moved to another plan, and gives up its place.
 constexpr Duration sender_memory = 10min;
 
-enum class Purpose : std::uint8_t { frame, statement, ack, mark };
+enum class Purpose : std::uint8_t { frame, statement, ack, mark, poll };
 
 /// What a tag covers: the bytes on the air, and what both ends know without them.
 class Covered {
@@ -50,6 +50,13 @@ private:
 
 Covered cover_frame(const Frame& frame, ByteView body, Address receiver, std::int64_t step) {
     return Covered(Purpose::frame, frame.source, step, body).add(number(receiver), 2).add(frame.sequence, 1);
+}
+
+Covered cover_poll(const Poll& poll, Address gateway, Address child, std::int64_t turn) {
+    return Covered(Purpose::poll, gateway, turn, {})
+        .add(number(child), 2)
+        .add(poll.answer_bytes, 1)
+        .add(number(poll.form), 1);
 }
 
 /// A frame's sequence is its number times this. Otherwise two senders with one pace and one slot, once their numbers
@@ -222,6 +229,16 @@ std::optional<HopGuard::Opened> HopGuard::follow(const Reception& reception, boo
     if (step < 0 && heard.accepted_at - place->accepted_at <= acceptance_span) return std::nullopt;
     const bool is_repeat = std::exchange(*place, heard).number == heard.number;
     return Opened{.lost_before = std::max(step - 1, 0), .number = heard.number, .is_repeat = is_repeat};
+}
+
+Tag HopGuard::poll_tag(const Poll& poll, Address child, std::int64_t turn) const {
+    check(has_key(), "a poll has a key");
+    return keys_.front().tag(cover_poll(poll, self_, child, turn).bytes());
+}
+
+bool HopGuard::is_polled_by(const Poll& poll, Address gateway, std::int64_t turn) const {
+    const Covered covered = cover_poll(poll, gateway, self_, turn);
+    return std::ranges::any_of(keys_, [&](const CmacKey& key) { return key.tag(covered.bytes()) == poll.tag; });
 }
 
 AckBody HopGuard::seal_ack(Instant now, const AckNews& news) const {

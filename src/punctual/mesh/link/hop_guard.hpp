@@ -8,6 +8,7 @@
 #include "punctual/core/hot_memory.hpp"
 #include "punctual/mesh/frame/data_frame.hpp"
 #include "punctual/mesh/frame/occasions.hpp"
+#include "punctual/mesh/frame/poll.hpp"
 #include "punctual/mesh/frame/sizes.hpp"
 #include "punctual/mesh/plan/plan_runner.hpp"
 
@@ -67,6 +68,12 @@ public:
     std::optional<std::uint8_t> on_acknowledged(Address neighbour);
     /// Nothing for a frame that is malformed, damaged, forged, old or another's.
     std::optional<Opened> open(const Reception& reception, DataFrame& data);
+
+    /// For this node's poll of a child. `turn` counts the polls' ticks from network time 0, so a poll that is recorded
+    /// is worthless a millisecond later.
+    [[nodiscard]] Tag poll_tag(const Poll& poll, Address child, std::int64_t turn) const;
+    /// Whether the poll is authentic, and for this node.
+    [[nodiscard]] bool is_polled_by(const Poll& poll, Address gateway, std::int64_t turn) const;
 
     /// Good for at least `ack_life`, and for less than twice that.
     [[nodiscard]] AckBody seal_ack(Instant now, const AckNews& news) const;

@@ -60,6 +60,7 @@ public:
 
     WayUpNews news;
     Instant news_at = Instant::min();
+    Instant long_ack_at = Instant::min();
     int false_acks = 0;  ///< Long acknowledgements in a row whose tags were wrong.
 
     Instant distrusted_until = Instant::min();  ///< See `News::damaging`.

@@ -37,6 +37,7 @@ public:
             io_.field(appointment.start, tick_bits);
             io_.field(appointment.length, Small{6});
             io_.field(appointment.radio, own_radio_bits_);
+            if (own_radio_bits_ > 0) io_.field(appointment.early, Small{0});
             io_.list(appointment.channels, channel_count_bits, [&](auto& one) { io_.field(one, channel_scale); });
         });
         code_windows(plan.windows, Small{3}, [&](auto& window) {
@@ -85,6 +86,7 @@ private:
                 io_.field(appointment.start, tick_bits);
                 io_.field(appointment.length, Small{6});
                 io_.field(appointment.far_radio, far_radio_bits);
+                if (link.gateway) io_.field(appointment.early, Small{0});
                 io_.list(appointment.channels, channel_count_bits, [&](auto& use) { code_channel(use); });
                 io_.field(appointment.onward, onward_);
             });
@@ -126,7 +128,7 @@ bool can_follow(const NodePlan& plan, std::size_t radios) {
     const auto has_place = [&](const auto& slot) { return slot.start < cycle_ticks && slot.radio < radios; };
     const auto is_sound = [&](const Link& link) {
         return all_of(link.windows, has_place) && all_of(link.appointments, [&](const Appointment& slot) {
-                   return slot.start < cycle_ticks && !slot.channels.empty();
+                   return slot.start < cycle_ticks && slot.early < cycle_ticks && !slot.channels.empty();
                });
     };
     for (std::size_t radio = 0; radio < radios; ++radio) {
@@ -135,7 +137,7 @@ bool can_follow(const NodePlan& plan, std::size_t radios) {
     }
     return all_of(plan.links, is_sound) && std::ranges::is_sorted(plan.windows, {}, &Window::start) &&
            all_of(plan.windows, has_place) && all_of(plan.incoming, [&](const IncomingAppointment& slot) {
-               return has_place(slot) && !slot.channels.empty();
+               return has_place(slot) && slot.early < cycle_ticks && !slot.channels.empty();
            });
 }
 

@@ -27,9 +27,6 @@ struct Fitted {
         /// A gateway's radio that also sends commands keeps a gap for them, within these shares of a cycle.
         double least_gap_share = 0.18;
         double most_gap_share = 0.6;
-        /// Commands come in bunches, which a lone radio that may not pre-empt must hold in its gaps. With less, a skid
-        /// gains 0.15 of its share and loses up to 0.3 of priority 0's (journal/mesh-one-radio.md).
-        double lone_gap_slack = 1.35;
     } demand;
 
     /// The search for each device's parent. Costs are in units of one radio's whole time.
@@ -110,6 +107,23 @@ struct Fitted {
         /// For splitting its parent's free time.
         double fragment_cost = 0.06;
     } appointments;
+
+    /// A gateway that polls: see journal/mesh-polls.md. Times are in ticks.
+    struct Polls {
+        /// With more, each has too little for a frame, or is passed over in many cycles.
+        double children = 5;
+        /// A longer span lets a child wait for a busy gateway, and leaves it less time to receive.
+        double least_span = 120;
+        double most_span = 200;
+        /// The share of a child's time that the search for parents sets aside for its span.
+        double span_share = 0.3;
+        /// Of the gateway's time, for pricing the routes of commands. The less, the fewer relays take them.
+        double least_command_share = 0.3;
+        /// An exchange leaves each waiting command this much slack.
+        double slack_in_hand = 80;
+        /// Commands that all have this much more let a poll go first, and so gather into fewer frames.
+        double patient_slack = 220;
+    } polls;
 
     /// The choice of further ways up. Costs are about the milliseconds that a reading loses, at 250 kbit/s.
     struct WaysUp {

@@ -12,6 +12,17 @@
 // it and the slot runner follows it. No promise rests on it, so a stale or wrong one costs only share.
 namespace punctual::mesh {
 
+/// Some ticks of the cycle, which may reach over its end.
+struct TickSpan {
+    int start = 0;
+    int length = 0;
+
+    [[nodiscard]] bool holds(int tick) const { return (tick - start + 2 * cycle_ticks) % cycle_ticks < length; }
+    [[nodiscard]] bool overlaps(TickSpan other) const {
+        return length > 0 && other.length > 0 && (holds(other.start) || other.holds(start));
+    }
+};
+
 /// A channel as one link uses it.
 struct LinkChannel {
     Channel channel = 11;
@@ -33,7 +44,11 @@ struct Appointment {
     Few<LinkChannel, most_appointment_channels> channels;
     /// From its end until a reading reaches a gateway, if no later try fails.
     Duration onward{};
+    /// If not 0, the sender waits for polls, which may come from so many ticks before `start`. The slot is then only
+    /// the last turn of that *span*, and `channels` are those of the span's phases.
+    Tick early = 0;
 
+    [[nodiscard]] bool is_polled() const { return early > 0; }
     bool operator==(const Appointment&) const = default;
 };
 
@@ -44,9 +59,23 @@ struct IncomingAppointment {
     Tick length = 0;
     std::uint8_t radio = 0;
     Few<Channel, most_appointment_channels> channels;
+    Tick early = 0;
 
+    [[nodiscard]] bool is_polled() const { return early > 0; }
     bool operator==(const IncomingAppointment&) const = default;
 };
+
+/// Polls begin at multiples of this, which is the time that a bare one takes with its child's turn to answer.
+inline constexpr int poll_ticks = 10;
+/// A gateway polls on one channel in each of so many parts of the cycle.
+inline constexpr int poll_phases = 5;
+constexpr int poll_phase(int tick) { return tick % cycle_ticks * poll_phases / cycle_ticks; }
+
+/// All the time that an appointment takes of its sender.
+constexpr TickSpan span_of(const auto& appointment) {
+    return {(appointment.start - appointment.early + cycle_ticks) % cycle_ticks,
+            appointment.early + appointment.length};
+}
 
 /// A receive window that a node opens in every cycle. It reserves no air, and several senders may share it.
 struct Window {

@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "punctual/mesh/scheduler/margins.hpp"
+#include "punctual/mesh/scheduler/polls.hpp"
 
 namespace punctual::mesh::scheduler {
 namespace {
@@ -72,7 +73,8 @@ public:
         for (const GatewayRoles& gateway : draft_.demand.gateways) keep_stretches(gateway);
         for (const RadioIndex radio : draft_.top_down()) {
             if (!draft_.is_gateway(radio)) keep_stretch(radio);
-            appoint_children(radio);
+            const bool polls = draft_.is_gateway(radio) && draft_.roles(radio).polls;
+            polls ? place_spans(draft_, radio) : appoint_children(radio);
         }
     }
 
@@ -413,7 +415,7 @@ private:
 };
 
 void choose_channels(Draft& draft, DraftSlot& slot, CollisionCosts& costs) {
-    if (slot.channels.front().running) return;
+    if (slot.channels.front().running || slot.early > 0) return;
     const Exchange exchange = draft.appointment_exchange(slot);
     draft.collisions.remove(slot.exchange);
     draft.collisions.assess(exchange, costs);
@@ -447,7 +449,12 @@ void choose_channels(Draft& draft, DraftSlot& slot, CollisionCosts& costs) {
 
 void place_appointments(Draft& draft) { Appointer(draft).run(); }
 
-void top_up_appointments(Draft& draft, RadioIndex device) { Appointer(draft).top_up(device); }
+void top_up_appointments(Draft& draft, RadioIndex device) {
+    const DraftRadio& radio = draft.radios[device];
+    if (!draft.radios[radio.way_up->to].polls()) return Appointer(draft).top_up(device);
+    // A child that has a span is polled as often as its load asks.
+    if (!radio.is_appointed()) add_span(draft, device);
+}
 
 void choose_appointment_channels(Draft& draft) {
     CollisionCosts costs{};

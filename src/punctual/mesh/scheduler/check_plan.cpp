@@ -13,34 +13,25 @@
 namespace punctual::mesh {
 namespace {
 
-/// Some ticks of the cycle, which may reach over its end.
-struct Span {
-    int start = 0;
-    int length = 0;
-
-    [[nodiscard]] bool holds(int tick) const { return (tick - start + 2 * cycle_ticks) % cycle_ticks < length; }
-    [[nodiscard]] bool overlaps(Span other) const {
-        return length > 0 && other.length > 0 && (holds(other.start) || other.holds(start));
-    }
-};
-
-bool overlaps_any(Span span, const std::vector<Span>& others) {
-    return std::ranges::any_of(others, [&](Span other) { return span.overlaps(other); });
+bool overlaps_any(TickSpan span, const std::vector<TickSpan>& others) {
+    return std::ranges::any_of(others, [&](TickSpan other) { return span.overlaps(other); });
 }
 
-std::vector<Span> sending_spans(const NodePlan& node) {
-    std::vector<Span> spans;
+/// A polled device listens in its span until it is polled, so `check_polls` deals with that.
+std::vector<TickSpan> sending_spans(const NodePlan& node) {
+    std::vector<TickSpan> spans;
     for (const Link& link : node.links) {
-        for (const Appointment& appointment : link.appointments)
-            spans.push_back({appointment.start, appointment.length});
+        for (const Appointment& appointment : link.appointments) {
+            if (!appointment.is_polled()) spans.push_back(span_of(appointment));
+        }
     }
     return spans;
 }
 
-std::vector<Span> receiving_spans(const NodePlan& node, std::uint8_t radio) {
-    std::vector<Span> spans;
+std::vector<TickSpan> receiving_spans(const NodePlan& node, std::uint8_t radio) {
+    std::vector<TickSpan> spans;
     for (const IncomingAppointment& incoming : node.incoming) {
-        if (incoming.radio == radio) spans.push_back({incoming.start, incoming.length});
+        if (incoming.radio == radio && !incoming.is_polled()) spans.push_back(span_of(incoming));
     }
     return spans;
 }
@@ -54,6 +45,7 @@ const Link* find_link(const NodePlan& node, Address neighbour, Link::Use use) {
 IncomingAppointment as_received(Address child, const Appointment& appointment) {
     IncomingAppointment incoming{child, appointment.start, appointment.length, appointment.far_radio};
     for (const LinkChannel& channel : appointment.channels) incoming.channels.push_back(channel.channel);
+    incoming.early = appointment.early;
     return incoming;
 }
 
@@ -150,7 +142,7 @@ private:
             for (const Appointment& appointment : link.appointments) {
                 check_place(self, appointment.start, appointment.far_radio, link.neighbour);
                 require(!appointment.channels.empty() && appointment.length >= timing_.slot_ticks(0) &&
-                            appointment.length <= cycle_ticks,
+                            span_of(appointment).length <= cycle_ticks,
                         self, "has an appointment that can't be kept");
                 for (const LinkChannel& channel : appointment.channels) check_channel(self, channel);
             }
@@ -190,6 +182,7 @@ private:
         for (std::uint8_t radio = 0; radio < radios(node.node); ++radio) check_radio(node, radio);
         require(std::ranges::is_sorted(node.windows, {}, &Window::start), node.node, "has its windows out of order");
         check_gateway_channels(node);
+        check_polls(node);
         for (const Link& link : node.links) {
             for (const Appointment& appointment : link.appointments) {
                 require(std::ranges::count(part(link.neighbour).incoming, as_received(node.node, appointment)) == 1,
@@ -207,29 +200,49 @@ private:
     }
 
     void check_radio(const NodePlan& node, std::uint8_t radio) {
-        std::vector<Span> spans = receiving_spans(node, radio);
+        std::vector<TickSpan> spans = receiving_spans(node, radio);
         for (const Window& window : node.windows) {
             if (window.radio == radio) spans.push_back({window.start, timing_.window_ticks()});
         }
         require(spans.size() <= most_repeating_windows, node.node, "has more windows than its radio holds");
-        std::vector<Span> sending = sending_spans(node);
+        std::vector<TickSpan> sending = sending_spans(node);
         spans.insert(spans.end(), sending.begin(), sending.end());
         while (!spans.empty()) {
-            const Span span = spans.back();
+            const TickSpan span = spans.back();
             spans.pop_back();
             require(!overlaps_any(span, spans), node.node, "has a radio that does two things at once");
         }
         const int space = timing_.ticks_for(std::max(timing_.interframe - timing_.turn - timing_.guard, {}));
-        for (const Span span : sending) {
+        for (const TickSpan span : sending) {
             require(!overlaps_any({(span.start + span.length) % cycle_ticks, space}, sending), node.node,
                     "sends again within the interframe space");
+        }
+    }
+
+    void check_polls(const NodePlan& node) {
+        if (std::ranges::none_of(node.incoming, &IncomingAppointment::is_polled)) return;
+        require(is_gateway(node.node) && std::ranges::all_of(node.incoming, &IncomingAppointment::is_polled), node.node,
+                "polls beside fixed appointments, or is no gateway");
+        for (const IncomingAppointment& incoming : node.incoming) {
+            const Address child = incoming.child;
+            const TickSpan span = span_of(incoming);
+            require(incoming.radio == 0 && way_up(child).appointments.size() == 1 &&
+                        !overlaps_any(span, receiving_spans(part(child), 0)),
+                    child, "has a span that it can't keep");
+            const auto takes_polls = [&](const FarWindow& window) {
+                return TickSpan{span.start, incoming.early}.holds(window.start) && window.radio == 0 &&
+                       std::ranges::count(incoming.channels, window.channel.channel) > 0;
+            };
+            const Link* down = find_link(node, child, Link::Use::down);
+            require(down != nullptr && std::ranges::any_of(down->windows, takes_polls), child,
+                    "has no window for polls");
         }
     }
 
     /// An appointment is mostly on its first channel, where no other radio of the gateway may listen or answer.
     void check_gateway_channels(const NodePlan& node) {
         for (const IncomingAppointment& incoming : node.incoming) {
-            const auto spoils = [&](std::uint8_t radio, Span span, Channel channel) {
+            const auto spoils = [&](std::uint8_t radio, TickSpan span, Channel channel) {
                 return radio != incoming.radio && channel == incoming.channels.front() &&
                        span.overlaps({incoming.start, incoming.length});
             };
@@ -250,10 +263,10 @@ private:
         const Window opened{window.start, window.channel.channel, window.far_radio, !down};
         require(std::ranges::count(far.windows, opened) == 1, node.node, "sends to a window that is not opened");
 
-        const Span clear{window.start, window.clear_length};
-        const Span longest{window.start, window.longest};
-        const std::vector<Span> own_receiving = receiving_spans(node, window.radio);
-        const std::vector<Span> far_receiving = receiving_spans(far, window.far_radio);
+        const TickSpan clear{window.start, window.clear_length};
+        const TickSpan longest{window.start, window.longest};
+        const std::vector<TickSpan> own_receiving = receiving_spans(node, window.radio);
+        const std::vector<TickSpan> far_receiving = receiving_spans(far, window.far_radio);
         const bool is_clear = !overlaps_any(clear, sending_spans(node)) && !overlaps_any(clear, own_receiving) &&
                               !overlaps_any(clear, far_receiving);
         const bool is_allowed =

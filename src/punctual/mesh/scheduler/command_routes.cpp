@@ -149,7 +149,8 @@ double CommandRouter::gateway_price(RadioIndex gateway) const {
     const GatewayRoles& roles = draft_.roles(gateway);
     const double radios = draft_.model[gateway].node_radios;
     const double appointed = static_cast<double>(roles.appointed_radios);
-    const double free_radios = radios - appointed * (roles.full ? roles.appointed_share : 0.75);
+    const double free_radios =
+        roles.polls ? roles.polled_command_share : radios - appointed * (roles.full ? roles.appointed_share : 0.75);
     return 1 + fitted_.busy_gateway_cost *
                    std::pow((appointed < radios ? fitted_.time_per_slot : 1) * ticks / cycle_ticks / free_radios, 3);
 }

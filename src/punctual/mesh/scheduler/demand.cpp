@@ -142,7 +142,8 @@ std::vector<ValveDemand> valves_of(const PlacedFlows& flows, const SlotSizes& si
 
 /// Both loads are one gateway's, in radios: readings with half of their headroom, and commands at their fastest.
 GatewayRoles roles_of(RadioIndex node, std::size_t radios, double readings, double commands, const SlotSizes& sizes,
-                      const Fitted::Demand& fitted) {
+                      const Fitted& all) {
+    const Fitted::Demand& fitted = all.demand;
     const bool spares_one_of_two =
         radios == 2 && commands > fitted.command_radio_share && readings < fitted.planned_share_when_full;
     const bool spares_two =
@@ -155,16 +156,22 @@ GatewayRoles roles_of(RadioIndex node, std::size_t radios, double readings, doub
     if (spared > 0) return {node, appointed, full};
 
     const double slot_share = static_cast<double>(sizes.slot(SlotSizes::most_bits)) / cycle_ticks;
-    const auto share_beside = [&](double lone_slack) {
-        const double for_commands = (full && radios == 1 ? lone_slack : 1) * commands / static_cast<double>(radios);
+    const auto share_beside = [&](double for_commands) {
         const double share = 1 - std::clamp(for_commands, fitted.least_gap_share, fitted.most_gap_share);
         // What full slots leave over would only be cut into short ones.
         return full ? share - std::fmod(share, slot_share) : share;
     };
-    const double share = share_beside(tries_per_command);
+    const double share = share_beside(tries_per_command * commands / static_cast<double>(radios));
+    // Polls take time too, and most of a relay's. They pay once gaps for commands would cost a lone radio a slot.
+    if (radios == 1 && share < share_beside(0))
+        return {.node = node,
+                .full = true,
+                .appointed_share = all.polls.children * slot_share,
+                .polls = true,
+                .polled_command_share =
+                    std::max(1 - fitted.planned_share_when_full * readings, all.polls.least_command_share)};
     // Long gaps hold more, since frames of any length can follow each other.
-    if (share < least_share_to_pre_empt)
-        return {node, appointed, full, share_beside(fitted.lone_gap_slack), full ? 2 : 1, false};
+    if (share < least_share_to_pre_empt) return {node, appointed, full, share, full ? 2 : 1, false};
     // A gap after each slot keeps the wait short, so that few commands have to pre-empt.
     return {node, appointed, full, share, full ? static_cast<int>(std::lround(share / slot_share)) : 1};
 }
@@ -203,7 +210,7 @@ Demand estimate_demand(const PlanningTask& task, const LinkModel& model, const S
     for (const RadioIndex node : model.all()) {
         if (!model[node].gateway || model[node].node != node) continue;
         const GatewayRoles roles = roles_of(node, model[node].node_radios, (least + most) / 2 / gateways,
-                                            commands / gateways, sizes, task.fitted.demand);
+                                            commands / gateways, sizes, task.fitted);
         capacity += static_cast<double>(roles.appointed_radios) * roles.appointed_share *
                     (roles.full ? task.fitted.demand.planned_share_when_full : task.fitted.demand.planned_share);
         demand.gateways.push_back(roles);

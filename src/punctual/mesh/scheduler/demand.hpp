@@ -65,6 +65,9 @@ struct GatewayRoles {
     int most_gaps = 1;  ///< Into which the rest of such a radio's time may be cut, for commands.
     /// If not, it has so many commands that pre-empting would leave no way up for their own receipts.
     bool may_pre_empt = true;
+    /// It polls its children, so that they and its commands share its one radio as they need it.
+    bool polls = false;
+    double polled_command_share = 0;  ///< Of that radio's time, what readings are likely to leave.
 };
 
 struct Demand {

@@ -124,7 +124,24 @@ Exchange Draft::window_exchange(const DraftLink& link, RadioIndex from, RadioInd
             .weight = static_cast<float>((commands ? fitted.collisions.command_weight : 1) * in_frame)};
 }
 
+/// A span takes none of the gateway's own time. Its answer is as likely after any poll's tick.
+void Draft::add_polled(DraftLink& link, DraftSlot slot) {
+    const TickSpan span = span_of(slot);
+    radios[slot.from].calendar.book(span.start, span.length, Booking::sending);
+    auto& channels = radios[slot.to].poll_channels;
+    for (std::size_t place = 0; place < slot.channels.size(); ++place)
+        channels.at((poll_phase(span.start) + place) % poll_phases) = slot.channels[place].channel;
+    Exchange exchange = appointment_exchange(slot);
+    exchange.use = std::min(static_cast<float>(poll_ticks) / static_cast<float>(slot.early), 1.0F);
+    for (int start = span.start; start < span.start + slot.early; start += poll_ticks) {
+        if (const std::optional<ChannelIndex> channel = channels.at(poll_phase(start)))
+            collisions.add(exchange, in_cycle(start + poll_ticks), *channel);
+    }
+    link.appointments.push_back(std::move(slot));
+}
+
 void Draft::add_appointment(DraftLink& link, DraftSlot slot) {
+    if (slot.early > 0) return add_polled(link, std::move(slot));
     const ChannelIndex channel = slot.channels.front().channel;
     radios[slot.from].calendar.book(slot.start, slot.length, Booking::sending);
     radios[slot.to].calendar.book(slot.start, slot.length, Booking::receiving);

@@ -26,6 +26,7 @@ struct DraftSlot {
     int longest = 0;  ///< Only for a window.
     Few<Choice, most_appointment_channels> channels;
     Collisions::Id exchange = 0;
+    int early = 0;  ///< See `Appointment::early`.
 };
 
 struct DraftLink {
@@ -62,10 +63,13 @@ struct DraftRadio {
     Calendar calendar;
     /// A gateway's: the first channels of its appointments, as bits.
     PerTick<std::uint16_t> appointed_channels{};
+    /// A gateway's, for the phases in which it polls.
+    std::array<std::optional<ChannelIndex>, poll_phases> poll_channels{};
     /// A device's: the nodes that it sends to or receives from.
     std::vector<RadioIndex> table;
 
     [[nodiscard]] bool is_appointed() const { return way_up != nullptr && !way_up->appointments.empty(); }
+    [[nodiscard]] bool polls() const { return poll_channels != decltype(poll_channels){}; }
 };
 
 /// One node's next hops towards one valve.
@@ -136,6 +140,8 @@ struct Draft {
     std::vector<std::map<RadioIndex, DraftRoute>> routes;
 
 private:
+    void add_polled(DraftLink& link, DraftSlot slot);
+
     std::map<std::tuple<RadioIndex, RadioIndex, Link::Use>, DraftLink*> links_by_ends_;
 };
 

@@ -232,6 +232,8 @@ private:
         const int pause = draft_.sizes.pause();
         const int length = std::max(window.longest, draft_.sizes.window());
         const auto displaces = [&](const DraftSlot& slot) {
+            // A span takes none of its gateway's time, and a frame in it costs at most a poll.
+            if (slot.early > 0) return false;
             const bool overlaps = in_cycle(window.start - slot.start) < slot.length + pause ||
                                   in_cycle(slot.start - window.start) < length + pause;
             const auto has = [&](RadioIndex radio) { return slot.from == radio || slot.to == radio; };

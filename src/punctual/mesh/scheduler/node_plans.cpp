@@ -80,6 +80,7 @@ private:
         Appointment appointment{start, length, place(slot.to)};
         appointment.onward = draft_.ticks_to_gateway(link.to, slot.start + slot.length) * draft_.sizes.timing.tick;
         IncomingAppointment incoming{address(link.from), start, length, place(slot.to)};
+        appointment.early = incoming.early = static_cast<Tick>(slot.early);
         for (const DraftSlot::Choice& choice : slot.channels) {
             appointment.channels.push_back(channel_of(link, slot, choice));
             incoming.channels.push_back(appointment.channels.back().channel);

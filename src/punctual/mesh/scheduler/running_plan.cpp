@@ -35,6 +35,7 @@ RadioIndex RunningPlan::radio(RadioIndex node, std::uint8_t place) const {
 
 DraftSlot RunningPlan::slot(const DraftLink& link, const Appointment& appointment) const {
     DraftSlot slot{link.from, radio(link.to, appointment.far_radio), appointment.start, appointment.length};
+    slot.early = appointment.early;
     std::ranges::transform(appointment.channels, std::back_inserter(slot.channels), to_choice);
     return slot;
 }

@@ -146,6 +146,7 @@ TreeSearch::Price TreeSearch::price(const Uplink& link, const Load& load) const 
         const double frames = bits / SlotSizes::most_bits;
         const double slots = std::max(std::round(frames + 0.1), 1.0);
         appointed.receiving = slots * full_slot_share_;
+        if (parent.full->polls) appointed.sending = std::max(share, draft_.fitted.polls.span_share);
         appointed.cost += fitted_.overfilling_cost * slots * square(std::max(frames / slots - fitted_.easy_fill, 0.0));
         return appointed;
     }

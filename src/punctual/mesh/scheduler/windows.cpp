@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "punctual/mesh/scheduler/polls.hpp"
+
 namespace punctual::mesh::scheduler {
 namespace {
 
@@ -264,6 +266,7 @@ bool has_room(const Draft& draft, const DraftLink& link, int bits) {
 }
 
 void place_windows(Draft& draft, DraftLink& link) {
+    place_poll_windows(draft, link);
     if (std::ssize(link.windows) < link.wanted_windows || !has_room(draft, link, link.essential_bits))
         WindowPlacer(draft, link).run();
     // One link without room for a parcel would make the whole plan unsound.
