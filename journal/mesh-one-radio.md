@@ -79,4 +79,4 @@ Once [links could wait for a gap in turn](mesh-command-windows.md), the gap's sl
 A skid's third slot would gain 0.15 of the share at priority 0's cost, so it keeps two.
 
 **What stands in the way of 0.70.** Four slots carry 121 frames a second. They were 72% full and 90% of them arrived, and proofs and receipts took about 30% of their bits.
-Full frames that all arrive would give a share of about 0.5. More needs a fifth slot, which only commands that ride in polls leave time for. Polls were not built.
+Full frames that all arrive would give a share of about 0.5. More needs a fifth slot, which only commands that ride in polls leave time for. Polls were [built later](mesh-polls.md).
