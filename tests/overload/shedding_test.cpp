@@ -25,7 +25,7 @@ protected:
             for (FlowRank rank = 1; rank <= std::min<FlowRank>(60, told_.front()); ++rank) {
                 for (int count = 0; count < messages; ++count) {
                     shedding.on_offered(rank, bits);
-                    left-- > 0 ? shedding.on_carried(bits) : shedding.on_lost(rank, bits);
+                    left-- > 0 ? shedding.on_carried(bits) : shedding.on_lost(rank, double{bits});
                 }
             }
             shedding.review(review, room * double{bits} / to_seconds(review), shedding.level());
@@ -57,6 +57,15 @@ TEST_F(Hop, ShedsNothingForAMomentsFade) {
     EXPECT_THAT(run(250ms, 1, 20), ElementsAre(last_rank));
     EXPECT_TRUE(shedding.is_in_excess(60));
     EXPECT_FALSE(shedding.is_in_excess(20));
+}
+
+TEST_F(Hop, StaysNearItsMeanCapacityIfThatSwings) {
+    run(10s, 5);
+    for (int swings = 0; swings < 20; ++swings) {
+        run(500ms, 5, 115);
+        run(500ms, 5, 85);
+    }
+    EXPECT_GE(shedding.level(), 17);
 }
 
 TEST_F(Hop, ShedsNothingWhileItLosesNothing) { EXPECT_THAT(run(20s, 1, 60), ElementsAre(last_rank)); }

@@ -23,6 +23,7 @@ struct Queued {
     std::uint8_t tries = 0;
     Address fitted = broadcast;       ///< The neighbour whose bound last fitted it.
     bool unfit = false;               ///< It has been counted as one that no bound fits.
+    bool crowded_out = false;         ///< It has missed a turn for lack of room.
     Address first_tried = broadcast;  ///< The neighbour on whose hop its delay is measured.
     float unmeasured = 1;  ///< The chance that it is still here only, and not also beyond a lost acknowledgement.
     std::uint8_t deliveries = 0;  ///< If any, it is only waiting to go again.

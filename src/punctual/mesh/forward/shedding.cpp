@@ -18,6 +18,8 @@ constexpr double flooded = 1.4;
 
 /// Rates are averaged over about this time. A shorter one would take slow flows for bursts.
 constexpr Duration rate_memory = 400ms;
+/// Capacity is averaged over longer. On a lossy link it swings by a tenth, and each dip would shed flows for seconds.
+constexpr Duration capacity_memory = 2s;
 /// The weight of a review in which a flood begins.
 constexpr double flood_gain = 0.8;
 /// An overload that is over sooner is a fade, or a burst that the queue can hold.
@@ -54,9 +56,9 @@ void Shedding::on_offered(FlowRank rank, std::size_t bits) {
     place->offered += static_cast<float>(bits);
 }
 
-void Shedding::on_lost(FlowRank rank, std::size_t bits) {
-    if (is_in_excess(rank) && rank <= level_) lost_ += static_cast<double>(bits);
-    if (!is_in_excess(rank) && class_of(rank) < last_class) late_ += static_cast<double>(bits);
+void Shedding::on_lost(FlowRank rank, double bits) {
+    if (is_in_excess(rank) && rank <= level_) lost_ += bits;
+    if (!is_in_excess(rank) && class_of(rank) < last_class) late_ += bits;
 }
 
 FlowRank Shedding::last_within(double room, float Demand::*demand) const {
@@ -106,7 +108,7 @@ void Shedding::review(Duration elapsed, double capacity, FlowRank obeyed) {
     capacity = std::max({capacity, std::exchange(carried_, 0) / to_seconds(elapsed), 1.0});
     update_timely_share(elapsed, capacity);
     capacity *= timely_share_;
-    capacity_ += (capacity_ == 0 ? 1 : gain(elapsed, rate_memory)) * (capacity - capacity_);
+    capacity_ += (capacity_ == 0 ? 1 : gain(elapsed, capacity_memory)) * (capacity - capacity_);
     update_demands(elapsed, obeyed);
     fitting_ = last_within(full * capacity_, &Demand::rate);
     crowded_ = load_ > crowded * capacity_ || obeyed < last_rank;

@@ -20,7 +20,8 @@ public:
 
     void on_offered(FlowRank rank, std::size_t bits);
     void on_carried(std::size_t bits) { carried_ += static_cast<double>(bits); }
-    void on_lost(FlowRank rank, std::size_t bits);
+    /// Only for want of room.
+    void on_lost(FlowRank rank, double bits);
     /// `capacity` is the bits a second that the hop could have carried in the time since the last review. `obeyed` is
     /// the level that the sources have had, which is lower than this hop's if a later one is fuller.
     void review(Duration elapsed, double capacity, FlowRank obeyed);

@@ -389,6 +389,7 @@ void Upward::note_left_behind(Instant now, const Option& here) {
         if (!item.waits(Direction::up)) continue;
         waiting += item.message.is_spare() ? 0 : item.bits;
         bounds_.on_left_behind(now, here.slot, item);
+        item.crowded_out |= !here.is_hopeless(item);
         if (item.has_fitted() && !goes_last(now, item) && here.fits(item) && !here.fits(item, cycle))
             left = left + Backlog{scaled(cycle, item.bits / bits_per_cycle()), class_of(item.rank)};
     }
@@ -455,7 +456,8 @@ void Upward::review_load(Instant now) {
 }
 
 void Upward::on_loss(Instant now, const Queued& item, DropReason reason) {
-    shedding_.on_lost(item.rank, item.bits);
+    // Shedding saves no message that had room for every try, nor one of which only the acknowledgement was lost.
+    if (item.crowded_out || reason == DropReason::queue_full) shedding_.on_lost(item.rank, item.unmeasured * item.bits);
     if (!item.message.has_deadline() || goes_last(now, item)) return;
     if (reason == DropReason::queue_full) {
         // The least important goes, which says nothing of the others' chances.
