@@ -17,6 +17,10 @@ constexpr std::size_t most_devices_on_a_channel = 12;
 constexpr double turns_under_loss = 6;
 /// Second appointments and retries may take so many times the air that a link has been planned for.
 constexpr double air_of_retries = 3;
+/// Of a channel's time, what slots may take if all of them come to be used. With more, valves lose their windows.
+constexpr double most_usable_air = 0.65;
+/// An alarm may take in every sensor of a region of this many radios. Of a larger one's reserves, most stay unused.
+constexpr double radios_in_an_alarm = 160;
 
 }  // namespace
 
@@ -24,6 +28,13 @@ bool has_time_to_spare(const Draft& draft) {
     const std::size_t channels = draft.model.band().size();
     return draft.model.size() <= most_devices * draft.demand.gateways.size() &&
            (channels > narrow_band || draft.model.size() <= most_devices_on_a_channel * channels);
+}
+
+double air_for_bursts(const Draft& draft) {
+    const double in_an_alarm = std::min(radios_in_an_alarm / static_cast<double>(draft.model.size()), 1.0);
+    // One channel's worth stays free, or a link whose slot collides has nowhere to go.
+    const double of_the_band = 1 - 1 / static_cast<double>(draft.model.band().size());
+    return std::max(in_an_alarm * of_the_band * most_usable_air, draft.fitted.tree.most_air);
 }
 
 bool plans_for_loss(const Draft& draft, RadioIndex device) {

@@ -6,6 +6,8 @@
 #include <queue>
 #include <utility>
 
+#include "punctual/mesh/scheduler/margins.hpp"
+
 namespace punctual::mesh::scheduler {
 namespace {
 
@@ -19,6 +21,9 @@ constexpr float poor_failure = 0.3F;
 /// Over the noise: a rival that drowns half of the frames of a usual link.
 constexpr float drowning_db = 11;
 constexpr float drowning_deviation_db = 6;
+
+/// A relay receives a command, and sends it.
+constexpr double slots_per_command = 2;
 
 constexpr double unreachable = std::numeric_limits<double>::infinity();
 
@@ -316,7 +321,8 @@ void TreeSearch::keep_time_for_commands() {
         const double slot = static_cast<double>(slots[radio]) / cycle_ticks;
         const double kept = std::max(fitted_.command_relay_share, (fitted_.free_slots - 1) * slot) +
                             commands * fitted_.share_per_command;
-        vertices_[radio].most_busy_for_bursts = commands > 0 ? 1 - fitted_.free_slots * slot : unreachable;
+        const double free_slots = std::max(fitted_.free_slots, slots_per_command * commands);
+        vertices_[radio].most_busy_for_bursts = commands > 0 ? 1 - free_slots * slot : unreachable;
         vertices_[radio].kept_for_commands = commands > 0 ? std::min(kept, fitted_.most_kept_for_commands) : 0;
     }
 }
@@ -361,9 +367,10 @@ std::vector<double> TreeSearch::air_in_use() const {
 /// Room for bursts is no use where the air could not carry them, and its slots crowd out the traffic that there is.
 void TreeSearch::cut_headroom() {
     constexpr double kept = 0.9;
+    const double most_air = air_for_bursts(draft_);
     const std::vector<double> air = air_in_use();
     const auto has_room = [&](RadioIndex radio) {
-        return air[radio] <= fitted_.most_air && vertices_[radio].busy <= vertices_[radio].most_busy_for_bursts;
+        return air[radio] <= most_air && vertices_[radio].busy <= vertices_[radio].most_busy_for_bursts;
     };
     for (const RadioIndex device : draft_.model.all()) {
         if (vertices_[device].up == nullptr || vertices_[device].headroom < fitted_.least_relay_headroom) continue;
