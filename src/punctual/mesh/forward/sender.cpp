@@ -18,8 +18,6 @@ constexpr int failures_for_full_power = 2;
 constexpr int false_acks_to_forget = 3;
 /// For how long after a neighbour's word of damage its acknowledgements are distrusted.
 constexpr Duration distrust_time = 10s;
-/// A message then goes so often. Where a quarter of all frames are damaged, that loses 2% of the messages.
-constexpr int distrusted_deliveries = 3;
 /// At a plan's start, links in reserve ask for their clocks at random within so many cycles.
 constexpr int first_ask_cycles = 30;
 /// A leaf's first question, and the reports that follow it, need a channel for about so many cycles. A crowd's leaves
@@ -44,6 +42,14 @@ constexpr double least_bridged_load = 1;
 constexpr Duration longest_bridge = 5min;
 /// Ways that all fail for so long are no bridge.
 constexpr int bridge_cycles = 30;
+
+/// How often a message goes to a neighbour that loses frames after acknowledging them. Where a quarter are damaged,
+/// three times lose 2% of the messages. But repeats make frames longer, which on a narrow band or a crowded way spoils
+/// more than they save (journal/mesh-damaged-frames.md).
+int distrusted_deliveries(std::size_t channels, bool is_crowded) {
+    constexpr std::size_t wide_band = 8;
+    return 3 - (channels < wide_band ? 1 : 0) - (is_crowded ? 1 : 0);
+}
 
 std::size_t parcel_bits(const DataFrame& data) {
     std::size_t bits = 0;
@@ -416,9 +422,10 @@ void Sender::on_transmit_done(Instant now, std::size_t radio, const TransmitResu
     LinkState* link = ended.slot.link;
     const bool delivered = acknowledged && (link == nullptr || read_acknowledgement(now, *link, result.ack_body));
     if (link != nullptr && result.transmissions > 0) learn(now, ended, result, delivered);
-    const int deliveries = link != nullptr && now < link->distrusted_until ? distrusted_deliveries : 1;
-    if (delivered && frame && deliveries == 1) keep_sent(ended, *frame);
-    queue_.finish(radio, delivered, deliveries);
+    if (delivered && frame) keep_sent(ended, *frame);
+    const bool distrusts = link != nullptr && now < link->distrusted_until;
+    queue_.finish(radio, delivered,
+                  distrusts ? distrusted_deliveries(clock_.channels, !link->goes_down() && upward_.is_crowded()) : 1);
     sent_.trim(now, room_for_sent());
     for (const SentMessages::Sent& sent : std::exchange(missed_, {})) submit(now, sent.message, sent.from);
     expiry_ = queue_.first_expiry();
@@ -428,7 +435,7 @@ void Sender::on_transmit_done(Instant now, std::size_t radio, const TransmitResu
 
 void Sender::keep_sent(const Try& ended, std::uint8_t frame) {
     for (const Queued& item : queue_.items()) {
-        if (item.radio == ended.slot.radio && !item.message.is_spare())
+        if (item.radio == ended.slot.radio && !item.message.is_spare() && item.deliveries == 0)
             sent_.add({ended.neighbour, frame, item.from, item.message});
     }
 }

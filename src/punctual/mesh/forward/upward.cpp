@@ -24,6 +24,9 @@ constexpr std::size_t telling_messages = 4;
 
 constexpr double cost_of_no_bound = 100;  ///< Beyond all the others together.
 
+/// One that has been delivered and only goes again is no load: it takes the room that appointments have left.
+bool needs_room(const Queued& item) { return item.waits(Direction::up) && item.deliveries == 0; }
+
 }  // namespace
 
 Upward::Upward(const SlotClock& clock, WaysUp& ways, BoundsUp& bounds, Queue& queue, Random& random,
@@ -136,7 +139,7 @@ Upward::Spill Upward::first_to_spill(Instant now, const Option& appointment) con
     Spill first;
     Tier first_tier = Tier::hopeless;
     for (const Queued& item : queue_.items()) {
-        if (!item.waits(Direction::up)) continue;
+        if (!needs_room(item)) continue;
         const bool is_last = goes_last(now, item);
         if (is_last && (!is_ample || item.rank > level(now) || (item.message.is_spare() && is_crowded()))) continue;
         const Duration wait =
@@ -249,7 +252,7 @@ void Upward::on_missed(const Slot& slot) {
 
 double Upward::waiting_bits() const {
     double bits = 0;
-    for (const Queued& item : queue_.items()) bits += item.waits(Direction::up) ? item.bits : 0;
+    for (const Queued& item : queue_.items()) bits += needs_room(item) ? item.bits : 0;
     return bits;
 }
 
@@ -318,7 +321,7 @@ void Upward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& pa
         if (!message.is_spare() && here.fits(item)) {
             if (message.has_deadline()) item.fitted = slot.link->plan.neighbour;
         } else if (!message.is_spare()) {
-            if (!goes_last(now, item) && fits_elsewhere(item)) continue;
+            if (needs_room(item) && !goes_last(now, item) && fits_elsewhere(item)) continue;
             if (message.has_deadline()) queue_.count_unfit(item);
         }
         order.emplace_back(precedence(now, here, item, backlog), &item);
@@ -386,7 +389,7 @@ void Upward::note_left_behind(Instant now, const Option& here) {
     Backlog left;
     double waiting = 0;
     for (Queued& item : queue_.items()) {
-        if (!item.waits(Direction::up)) continue;
+        if (!needs_room(item)) continue;
         waiting += item.message.is_spare() ? 0 : item.bits;
         bounds_.on_left_behind(now, here.slot, item);
         item.crowded_out |= !here.is_hopeless(item);
@@ -411,7 +414,7 @@ void Upward::on_try(Instant now, const Slot& slot, bool delivered) {
         had_messages = true;
         bounds_.on_try(now, slot, item, delivered);
         if (!delivered) continue;
-        shedding_.on_carried(item.bits);
+        if (item.deliveries == 0) shedding_.on_carried(item.bits);
         if (slot.link->plan.gateway) merging_.on_taken(now, slot.link->plan.neighbour, item.message);
     }
     if (had_messages || slot.appointed) ways_.success += fitted_.learning_rate * ((delivered ? 1 : 0) - ways_.success);

@@ -13,11 +13,9 @@ constexpr int bare_cycles = 15;
 /// By chance, far fewer than one frame in a thousand is lost unseen. Two among about this many are no chance.
 constexpr double damage_memory = 64;
 constexpr double damaging_share = 1.5 / damage_memory;
-/// A quiet node can afford repeats, and asks for them over so many frames after a single damaged one. Its frames are
-/// mostly heartbeats, of which one that is lost ends a lease.
+/// A node asks for repeats over so many frames after a single damaged one. They take only spare room, and one heartbeat
+/// that is lost ends a lease.
 constexpr int wary_frames = 250;
-constexpr double quiet_frames_per_cycle = 0.25;
-constexpr int quiet_memory_cycles = 128;
 /// The share of repeats is then known to a fifth, where it is a tenth.
 constexpr float repeat_memory = 256;
 constexpr float least_repeat_memory = 16;
@@ -42,8 +40,7 @@ Acknowledger::Acknowledger(Address self, bool is_gateway, SharedRadios& radios, 
       clock_(clock),
       guard_(guard),
       ask_(std::move(ask)),
-      states_(radios.count(), {FadingRate(busy_memory_cycles * clock.timing.cycle())}),
-      accepted_(quiet_memory_cycles * clock.timing.cycle()) {}
+      states_(radios.count(), {FadingRate(busy_memory_cycles * clock.timing.cycle())}) {}
 
 void Acknowledger::on_accepted(Instant now, std::size_t radio, Address sender, const HopGuard::Opened& frame) {
     if (const std::optional<FrameGap>& told = states_.at(radio).gap; told && told->sender == sender) {
@@ -54,7 +51,6 @@ void Acknowledger::on_accepted(Instant now, std::size_t radio, Address sender, c
     damaged_share_ += ((after_a_gap ? 1 : 0) - damaged_share_) / damage_memory;
     frames_remembered_ = std::clamp(frames_remembered_ + 1, least_repeat_memory, repeat_memory);
     repeated_share_ += ((frame.is_repeat ? 1.0F : 0.0F) - repeated_share_) / frames_remembered_;
-    accepted_.add(now, 1);
     // The gap shows that the refused frame was a neighbour's.
     const bool was_damaged = after_a_gap && now < refused_at_ + timing::notice;
     wary_frames_left_ = was_damaged ? wary_frames : std::max(wary_frames_left_ - 1, 0);
@@ -106,7 +102,9 @@ void Acknowledger::on_refused(Instant now, std::size_t radio) {
 }
 
 void Acknowledger::lengthen(Instant now, std::size_t radio) {
-    states_.at(radio).refused_until = now + cycles_after_refusal * clock_.timing.cycle();
+    // A long acknowledgement runs into the next slot. Where damage is usual, that would spoil more than the damage does.
+    if (wary_frames_left_ > 0 && is_busy(now, states_.at(radio))) return;
+    states_[radio].refused_until = now + cycles_after_refusal * clock_.timing.cycle();
     refresh(radio);
 }
 
@@ -144,8 +142,7 @@ void Acknowledger::load(Instant now, std::size_t radio) {
     const bool was_long = std::exchange(state.is_long, has_room || word.urgent);
     state.gap = state.is_long ? gap : std::nullopt;
     if (state.is_long) {
-        const bool is_quiet = accepted_.at(now) * to_ms(clock_.timing.cycle()) < quiet_frames_per_cycle;
-        const bool damaging = damaged_share_ > damaging_share || (is_quiet && wary_frames_left_ > 0);
+        const bool damaging = damaged_share_ > damaging_share || wary_frames_left_ > 0;
         radios_[radio].load_ack(guard_.seal_ack(now, encode(News{word.topic, damaging, gap})), power_dbm_);
     } else if (was_long) {
         radios_[radio].load_ack({}, power_dbm_);

@@ -86,7 +86,6 @@ private:
     double damaged_share_ = 0;
     float repeated_share_ = 0;
     float frames_remembered_ = 0;  ///< For that share.
-    FadingRate accepted_;          ///< Frames, on all radios.
     Instant refused_at_ = Instant::min();
     int wary_frames_left_ = 0;
     float power_dbm_ = 0;
