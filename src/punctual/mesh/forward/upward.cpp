@@ -21,6 +21,8 @@ constexpr int spare_cycles = 3;
 constexpr int overdue_cycles = 6;
 /// A frame with so many messages shows how well they share their headers and tags.
 constexpr std::size_t telling_messages = 4;
+/// On so few, most tries that fail have collided, which is a lack of room too (journal/mesh-small-plants.md).
+constexpr std::size_t few_channels = 3;
 
 constexpr double cost_of_no_bound = 100;  ///< Beyond all the others together.
 
@@ -460,7 +462,8 @@ void Upward::review_load(Instant now) {
 
 void Upward::on_loss(Instant now, const Queued& item, DropReason reason) {
     // Shedding saves no message that had room for every try, nor one of which only the acknowledgement was lost.
-    if (item.crowded_out || reason == DropReason::queue_full) shedding_.on_lost(item.rank, item.unmeasured * item.bits);
+    const bool lacked_room = item.crowded_out || reason == DropReason::queue_full || clock_.channels <= few_channels;
+    if (lacked_room) shedding_.on_lost(item.rank, item.unmeasured * item.bits);
     if (!item.message.has_deadline() || goes_last(now, item)) return;
     if (reason == DropReason::queue_full) {
         // The least important goes, which says nothing of the others' chances.

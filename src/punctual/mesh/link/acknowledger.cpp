@@ -102,7 +102,7 @@ void Acknowledger::on_refused(Instant now, std::size_t radio) {
 }
 
 void Acknowledger::lengthen(Instant now, std::size_t radio) {
-    // A long acknowledgement runs into the next slot. Where damage is usual, that would spoil more than the damage does.
+    // A long acknowledgement runs into the next slot. Where damage is usual, that spoils more than the damage does.
     if (wary_frames_left_ > 0 && is_busy(now, states_.at(radio))) return;
     states_[radio].refused_until = now + cycles_after_refusal * clock_.timing.cycle();
     refresh(radio);
