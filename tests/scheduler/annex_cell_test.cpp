@@ -43,6 +43,30 @@ TEST(AnnexCell, TakesNoRelayThatADeviceOutsideTheCellNeeds) {
     }
 }
 
+TEST(AnnexCell, LeavesTheValvesThatStayTheirRoutesInTheNextPatch) {
+    PlanningTask plant = grid_task(9, 5, {0, 36, 26});
+    for (const int valve : {3, 4, 12, 13, 14, 22, 23, 31, 32, 40})
+        add_flow(plant, valve, Direction::down, 250ms, 120ms);
+    Plan running = plan_without_last(plant);
+    const Plan cell = annex_cell(plant, plant.gateways.back(), running).result;
+    const auto has_moved = [&](Address node) { return has_part(cell, node); };
+    plant.gateways.pop_back();
+    std::erase_if(plant.devices, has_moved);
+    std::erase_if(plant.flows, [&](const FlowSpec& flow) { return has_moved(flow.device); });
+    std::erase_if(running, [&](const NodePlan& part) { return has_moved(part.node); });
+    plant = set_beside(plant, cell);
+    const Plan patched = mend_plan(plant, running).result;
+    EXPECT_THAT(check_plan(plant, patched), testing::IsEmpty());
+    ASSERT_EQ(patched.size(), running.size());
+    for (std::size_t place = 0; place < patched.size(); ++place) {
+        const std::vector<CommandRoute>& before = running[place].routes;
+        for (const CommandRoute& route : patched[place].routes) {
+            const auto old = std::ranges::find(before, route.flow, &CommandRoute::flow);
+            EXPECT_TRUE(old != before.end() && old->way == route.way);
+        }
+    }
+}
+
 TEST(AnnexCell, GivesUpIfTheGatewayReachesNoDevice) {
     PlanningTask plant = grid_task(6, 2, {0, 11});
     const Plan running = plan_without_last(plant);

@@ -26,6 +26,21 @@ constexpr Duration rest_after_unsound_plan = 2s;
 /// 10 s to find again. So those wait this long for it. Gateways refuse a revoked device's messages meanwhile.
 constexpr Duration patience_with_an_outage = 15s;
 
+/// The parts in force of all other nodes.
+std::vector<EncodedPlan> parts_outside(const PlantView& view, const Members& members) {
+    std::vector<EncodedPlan> parts;
+    for (const Address node : view.lists.nodes) {
+        const Part* part = view.deployment.find(node);
+        if (part != nullptr && !members.contains(node)) parts.push_back({node, part->parent, part->assignment.plan});
+    }
+    return parts;
+}
+
+bool has_annexed_cell(const Layout& layout) {
+    return std::ranges::any_of(layout.regions, [](const Region& region) { return region.notice.annexes; }) ||
+           std::ranges::any_of(layout.changes, &Change::annexes);
+}
+
 }  // namespace
 
 Dispatcher::Dispatcher(PlantView& view, Ports ports)
@@ -137,10 +152,7 @@ bool Dispatcher::begin_annexing(Instant now) {
     Round& round = begin_round(now);
     PlanOrder order = order_for(now, round, {view_.ready, view_.lists.devices}, Work::annex);
     order.annexer = idle.front();
-    for (const Address node : view_.lists.nodes) {
-        if (const Part* part = view_.deployment.find(node))
-            order.running.push_back({node, part->parent, part->assignment.plan});
-    }
+    order.running = parts_outside(view_, {});
     const Region region{
         .members = {idle}, .channels = order.channels, .ordered_at = view_.time.mapping.to_network(now)};
     round.jobs = {{region, Work::annex, true, std::nullopt, idle.front().address}};
@@ -233,7 +245,12 @@ std::vector<Dispatcher::Job> Dispatcher::find_jobs(const std::vector<Repairs::Ne
 
 PlanOrder Dispatcher::order_for(Instant now, const Round& round, const Members& members, Work work) const {
     const auto has_reported = [&](Address node) { return view_.is_ready(node) || view_.holdings.contains(node); };
-    PlanOrder order{members, round.lists.flows_of(members.devices), view_.survey.among(members.nodes(), has_reported)};
+    // An annexed cell shares its air with the others. And with only its own links, a survey would make many look
+    // one-way.
+    const bool sees_all = work == Work::extend && has_annexed_cell(view_.deployment.layout());
+    PlanOrder order{members, round.lists.flows_of(members.devices),
+                    view_.survey.among(sees_all ? view_.lists.nodes : members.nodes(), has_reported)};
+    if (sees_all) order.beside = parts_outside(view_, members);
     order.channels = view_.hardware.channels;
     order.is_first = !round.absent && view_.deployment.layout().regions.empty();
     excuse_absences(order.survey);

@@ -85,6 +85,7 @@ Computed<std::vector<EncodedPlan>> fulfil(const PlanOrder& order, const Hardware
     task.progress = progress;
     const Plan running = decode_all(order.running, hardware);
     if (!running.empty()) add_vanished_links(running, task.survey);
+    if (!order.beside.empty()) task = set_beside(std::move(task), decode_all(order.beside, hardware));
     const auto [plan, work] = order.annexer    ? annex_cell(task, *order.annexer, running)
                               : order.is_first ? plan_sound_part(task, make_plan)
                                                : plan_all_or_none(task, running);

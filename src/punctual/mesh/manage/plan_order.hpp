@@ -51,10 +51,11 @@ struct PlanOrder {
     bool is_first = false;
     /// A gateway that `running` lacks. The result is then only a cell for it, as `annex_cell` gives.
     std::optional<PlannedGateway> annexer;
+    std::vector<EncodedPlan> beside;  ///< As in `PlanningTask`. The survey then has those nodes too.
 
     static auto fields(auto& self) {
-        return std::tie(self.members, self.flows, self.survey, self.running, self.channels, self.is_first,
-                        self.annexer);
+        return std::tie(self.members, self.flows, self.survey, self.running, self.channels, self.is_first, self.annexer,
+                        self.beside);
     }
 };
 

@@ -67,28 +67,32 @@ private:
     std::map<Address, std::vector<Address>> of_;  ///< By relay: its children, and the valves whose commands it carries.
 };
 
-/// The nodes that stay are in the task too, for their slots' sake, but no link to them delivers anything.
-PlanningTask task_beside(PlanningTask task, const Plan& running, const PlannedGateway& gateway,
-                         const std::set<Address>& movers) {
-    const auto stays = [&](Address node) { return node != gateway.address && !movers.contains(node); };
-    for (const PlannedGateway& other : task.gateways) {
-        if (other != gateway) task.devices.push_back(other.address);
-    }
-    std::ranges::sort(task.devices);
+PlanningTask task_of_cell(PlanningTask task, Plan running, const PlannedGateway& gateway,
+                          const std::set<Address>& movers) {
     task.gateways = {gateway};
-    std::erase_if(task.flows, [&](const FlowSpec& flow) { return stays(flow.device); });
-    for (RadioSurvey& radio : task.survey) {
-        for (HeardLink& link : radio.heard) {
-            if (stays(radio.at.node) || stays(link.from)) link.delivery = 0;
-        }
-    }
-    std::ranges::copy_if(running, std::back_inserter(task.beside), stays, &NodePlan::node);
-    for (NodePlan& part : task.beside)
-        std::erase_if(part.links, [&](const Link& link) { return !stays(link.neighbour); });
-    return task;
+    task.devices.assign(movers.begin(), movers.end());
+    std::erase_if(task.flows, [&](const FlowSpec& flow) { return !movers.contains(flow.device); });
+    std::erase_if(running, [&](const NodePlan& part) { return movers.contains(part.node); });
+    return set_beside(std::move(task), std::move(running));
 }
 
 }  // namespace
+
+PlanningTask set_beside(PlanningTask region, Plan others) {
+    const auto is_other = [&](Address node) { return std::ranges::binary_search(others, node, {}, &NodePlan::node); };
+    for (RadioSurvey& radio : region.survey) {
+        for (HeardLink& link : radio.heard) {
+            if (is_other(radio.at.node) || is_other(link.from)) link.delivery = 0;
+        }
+    }
+    for (NodePlan& part : others) {
+        region.devices.push_back(part.node);
+        std::erase_if(part.links, [&](const Link& link) { return !is_other(link.neighbour); });
+    }
+    std::ranges::sort(region.devices);
+    region.beside = std::move(others);
+    return region;
+}
 
 Computed<Plan> annex_cell(const PlanningTask& plant, const PlannedGateway& gateway, const Plan& running) {
     const Dependents dependents(plant, running);
@@ -97,7 +101,7 @@ Computed<Plan> annex_cell(const PlanningTask& plant, const PlannedGateway& gatew
     for (int attempt = 0; attempt < annexing_attempts; ++attempt) {
         std::set<Address> movers = dependents.movers(cell, unreached);
         if (2 * movers.size() <= cell.size()) break;
-        const PlanningTask task = task_beside(plant, running, gateway, movers);
+        const PlanningTask task = task_of_cell(plant, running, gateway, movers);
         Computed<Plan> plan = make_plan(task);
         plan.work = work += plan.work;
         for (const NodePlan& part : plan.result) movers.erase(part.node);

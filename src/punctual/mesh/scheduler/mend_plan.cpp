@@ -23,6 +23,7 @@ constexpr double least_appointed_messages = 0.5;
 class Mender {
 public:
     Mender(const PlanningTask& region, const Plan& running) : draft_(region), running_(running, draft_.model) {
+        avoid_slots(draft_, region.beside);
         former_bits_.resize(draft_.model.size());
         for (const RadioIndex device : draft_.model.all()) {
             std::size_t hops = 0;
@@ -127,20 +128,22 @@ private:
         reserve_spare_channels(false);
     }
 
-    /// By node. Empty unless every next node is the valve or has a route itself.
-    [[nodiscard]] std::map<RadioIndex, const CommandRoute*> running_routes(const ValveDemand& valve) const {
-        std::map<RadioIndex, const CommandRoute*> routes;
+    /// By node, without the routes and detours that pass a node which has left the plan.
+    [[nodiscard]] std::map<RadioIndex, CommandRoute> running_routes(const ValveDemand& valve) const {
+        std::map<RadioIndex, CommandRoute> routes;
         for (const RadioIndex node : draft_.model.all()) {
             const std::vector<CommandRoute>& all = running_.part(node).routes;
             const auto route = std::ranges::find(all, valve.flows.front(), &CommandRoute::flow);
-            if (route != all.end() && draft_.is_planned(node)) routes[node] = &*route;
+            if (route != all.end() && draft_.is_planned(node)) routes[node] = *route;
         }
         const auto leads_on = [&](const CommandRoute::Way& way) {
             const auto next = draft_.model.find(way.next);
             return next && (*next == valve.device || routes.contains(*next));
         };
-        for (const auto& [node, route] : routes) {
-            if (!leads_on(route->way) || !leads_on(route->detour.value_or(route->way))) return {};
+        while (std::erase_if(routes, [&](const auto& entry) { return !leads_on(entry.second.way); }) > 0) {
+        }
+        for (auto& [node, route] : routes) {
+            if (route.detour && !leads_on(*route.detour)) route.detour.reset();
         }
         return routes;
     }
@@ -156,14 +159,14 @@ private:
         });
         std::map<RadioIndex, RadioIndex> taken;
         for (RadioIndex node = first->first; node != valve.device; node = taken[node]) {
-            const CommandRoute& route = *routes.at(node);
+            const CommandRoute& route = routes.at(node);
             const bool is_cut = is_lost(draft_.model, node, next_of(route.way));
             const RadioIndex next = next_of(is_cut ? route.detour.value_or(route.way) : route.way);
             if (!taken.emplace(node, next).second || (has_other_way && is_lost(draft_.model, node, next))) return false;
         }
         // A device that has moved may have taken a place in a table.
         for (const auto& [node, route] : routes) {
-            for (const RadioIndex next : {next_of(route->way), next_of(route->detour.value_or(route->way))}) {
+            for (const RadioIndex next : {next_of(route.way), next_of(route.detour.value_or(route.way))}) {
                 if (!draft_.may_link(node, next)) return false;
                 draft_.link(node, next, Link::Use::down);
             }
@@ -179,8 +182,8 @@ private:
             return DraftRoute::Way{&link, way.hops};
         };
         for (const auto& [node, route] : routes) {
-            kept[node].way = enter(node, route->way);
-            if (route->detour) kept[node].detour = enter(node, *route->detour);
+            kept[node].way = enter(node, route.way);
+            if (route.detour) kept[node].detour = enter(node, *route.detour);
         }
         return true;
     }

@@ -5,6 +5,10 @@
 namespace punctual::mesh::scheduler {
 namespace {
 
+/// Of a window in a running plan, whose flows are not known: its frame, and the chance of one in a cycle.
+constexpr int usual_bits = 100;
+constexpr float usual_window_use = 0.1F;
+
 DraftSlot::Choice to_choice(const LinkChannel& channel) {
     return {.channel = static_cast<ChannelIndex>(channel.channel - first_channel), .running = channel};
 }
@@ -47,6 +51,38 @@ DraftSlot RunningPlan::slot(const DraftLink& link, const FarWindow& window) cons
             .length = window.clear_length,
             .longest = window.longest,
             .channels = {to_choice(window.channel)}};
+}
+
+/// A plan gives a link windows in step with its load, so all windows for one purpose are about equally busy.
+void avoid_slots(Draft& draft, const Plan& beside) {
+    const RunningPlan running(beside, draft.model);
+    const auto avoid = [&](const DraftSlot& slot, Exchange exchange) {
+        std::tie(exchange.from, exchange.to) = std::pair(slot.from, slot.to);
+        draft.collisions.add(exchange, slot.start, slot.channels.front().channel);
+    };
+    const auto& fitted = draft.fitted.collisions;
+    for (const RadioIndex node : draft.model.all()) {
+        const NodePlan& part = running.part(node);
+        for (const Link& link : part.links) {
+            const std::optional<RadioIndex> neighbour = draft.model.find(link.neighbour);
+            if (!neighbour) continue;
+            const DraftLink ends{node, *neighbour, link.use};
+            for (const Appointment& slot : link.appointments) {
+                avoid(running.slot(ends, slot), {.frame_ticks = draft.sizes.frame(draft.sizes.bits_in(slot.length)),
+                                                 .use = 1,
+                                                 .weight = static_cast<float>(2 * fitted.appointment_weight)});
+            }
+            const auto takes_it = [&](const CommandRoute& route) { return route.way.next == link.neighbour; };
+            const bool commands = link.use == Link::Use::down && std::ranges::any_of(part.routes, takes_it);
+            if (!commands && link.use != Link::Use::parent) continue;
+            for (const FarWindow& window : link.windows) {
+                avoid(running.slot(ends, window), {.direction = ends.direction(),
+                                                   .frame_ticks = draft.sizes.frame(usual_bits),
+                                                   .use = usual_window_use,
+                                                   .weight = static_cast<float>(commands ? fitted.command_weight : 1)});
+            }
+        }
+    }
 }
 
 bool is_lost(const LinkModel& model, RadioIndex one, RadioIndex other) {

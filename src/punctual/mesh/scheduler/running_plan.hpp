@@ -26,6 +26,9 @@ private:
     NodePlan no_part_;
 };
 
+/// Enters the slots of `PlanningTask::beside` in the draft's collisions.
+void avoid_slots(Draft& draft, const Plan& beside);
+
 /// The survey says that the link between these nodes has broken.
 bool is_lost(const LinkModel& model, RadioIndex one, RadioIndex other);
 /// A link that is worth moving to. For a worse one, a patch had better wait for the lost link to mend.

@@ -54,6 +54,8 @@ Computed<Plan> make_plan(const PlanningTask& region);
 /// Patches a running plan: it fits in the devices that the plan lacks, and goes round the links that the survey shows
 /// as lost. No slot that stays is moved, so nodes may take up their new parts at different times.
 Computed<Plan> mend_plan(const PlanningTask& region, const Plan& running);
+/// Adds nodes that run other plans to a task whose survey tells of them too. No link to them is used.
+PlanningTask set_beside(PlanningTask region, Plan others);
 /// Plans a cell for a gateway that `running` lacks. The devices outside that cell keep their parts, and their ways.
 /// Empty if under half of the gateway's due can be taken from the others so.
 Computed<Plan> annex_cell(const PlanningTask& plant, const PlannedGateway& gateway, const Plan& running);
