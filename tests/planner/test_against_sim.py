@@ -34,6 +34,17 @@ class AgainstSim(ProgramTest):
         self.assertEqual({device for device, loops in lost.items() if loops}, {"RP-1", "RP-2", "RP-3"})
         self.assertAlmostEqual(sum(row["load"] for row in self.answer("plan", plant)["headroom"]["gateways"]), 4, 0)
 
+    def test_a_fix_for_any_one_loss_gives_each_repeater_before_a_valve_a_twin(self) -> None:
+        plant = self.plant([f"RP-{i},repeater,{6 * i},0" for i in (1, 2)] + ["PV,actuator,18,0"],
+                           ["PV.OUT,PV,down,250,,500,0.9,L"])
+        fixed = Path(self.enterContext(tempfile.TemporaryDirectory())) / "fixed"
+        fix = self.answer("plan", plant, "--fix", fixed, "--any-one-loss")
+        self.assertTrue(fix["enough"] and fix["outlasts_any_one_loss"], fix)
+        self.assertGreaterEqual([device["role"] for device in fix["added"]].count("repeater"), 2)
+        for repeater in "RP-1", "RP-2":
+            dead = self.scenario(f'type = "power_off"\nat_s = 30\ndevices = ["{repeater}"]')
+            self.assertEqual([self.answer("sim", each, dead)["loops_held"] for each in (plant, fixed)], [0, 1])
+
     def test_a_flow_that_is_refused_from_its_opening_to_its_closing_is_not_admitted(self) -> None:
         plant = self.plant(["PT,sensor,5,0", "PV,actuator,900,0"],
                            ["PT.PV,PT,up,250,,200,0.9,A", "PV.OUT,PV,down,250,,200,0.9,B"])

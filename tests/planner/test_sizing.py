@@ -196,4 +196,3 @@ class SizingTest(ProgramTest):
         plant = self.crowd(2)
         self.assertIn("is there already", self.punctual("plan", plant, "--fix", plant, status=2))
         self.assertIn("inside the plant", self.punctual("plan", plant, "--fix", "plant/fixed", status=2))
-        self.assertIn("go together", self.punctual("plan", plant, "--fix", "fixed", "--any-one-loss", status=2))

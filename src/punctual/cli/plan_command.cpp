@@ -31,7 +31,8 @@ public:
             "--save", save_,
             "Keep the limits in the plant's headroom.toml, so that the page and the metrics show the headroom");
         arguments.flag("--any-one-loss", any_one_loss_,
-                       "List the loops that the loss of each gateway, and of each relay of a loop, would cost");
+                       "List the loops that the loss of each gateway, and of each relay of a loop, would cost. With "
+                       "--fix, add what saves them");
         arguments.add("--fix", fixed_, "Write a copy of the plant here, with what it needs added").called("OUT");
         arguments.add("--jobs", jobs_, "How many cores to use").between(1, 1024).called("N");
         arguments.footer(
@@ -41,8 +42,6 @@ public:
     }
 
     ExitStatus run() override {
-        if (fixed_ && any_one_loss_)
-            throw BadInput("--fix and --any-one-loss don't go together: fix the plant, then try losses on the copy");
         if (save_ && (fixed_ || any_one_loss_ || no_headroom_))
             throw BadInput("--save keeps the headroom, which --fix, --any-one-loss and --no-headroom don't find");
         if (fixed_) check_copy_target(options_.plant.folder, *fixed_);
@@ -75,7 +74,9 @@ private:
         if (watch_s_) options.watch = from_seconds(*watch_s_);
         const bool json = options_.json;
         if (copy) {
-            const planner::Fix fix = planner::find_fix(run.plant, scenario, options);
+            const planner::Fix fix =
+                planner::find_fix(run.plant, scenario, options,
+                                  any_one_loss_ ? planner::Aim::outlast_any_one_loss : planner::Aim::carry_the_load);
             print((json ? planner::fix_json : planner::fix_text)(run.plant, fix, options));
             return [=, this, &run] {
                 copy_plant(run.options.plant.folder, options_.plant.overrides, fix.plant, *copy);

@@ -20,6 +20,7 @@ Scenario judged_part(const std::optional<Scenario>& scenario, const PlanOptions&
 /// In a shortfall, a lost loop, a flow of priority 0 or a device out of reach weighs as much as this much of the share.
 constexpr double loop_weight = 0.02;
 constexpr int gateway_rounds = 4;
+constexpr int twin_rounds = 5;
 constexpr std::uint64_t most_mendings = 2;
 
 Plant with_devices(Plant plant, Role role, const std::vector<Position>& positions) {
@@ -42,12 +43,36 @@ Plant with_site_seed(Plant plant, std::uint64_t step) {
     return plant;
 }
 
+std::size_t loops_lost(const Losses& found) {
+    std::size_t count = 0;
+    for (const Loss& loss : found.losses) count += loss.lost.size();
+    return count;
+}
+
+/// A repeater beside each relay whose loss costs a loop. One more gateway may stand in for several, so only the dearest
+/// gets a twin.
+Plant with_twins(Plant plant, const Losses& found) {
+    const auto is_gateway = [](const DeviceEntry& device) { return device.role == Role::gateway; };
+    bool may_add_gateway = std::cmp_less(std::ranges::count_if(plant.directory.devices, is_gateway), limits::gateways);
+    std::vector<Position> taken;
+    for (const auto& position : plant.positions) taken.push_back(*position);
+    for (const Loss& loss : found.losses) {
+        const Role role = is_gateway(plant.directory.devices[loss.device]) ? Role::gateway : Role::repeater;
+        if (loss.lost.empty() || taken.size() == limits::devices) continue;
+        if (role == Role::gateway && !std::exchange(may_add_gateway, false)) continue;
+        taken.push_back(site_twin(taken[loss.device], taken, range_m(plant.radio, 1.5)));
+        plant = with_devices(std::move(plant), role, {taken.back()});
+    }
+    return plant;
+}
+
 class Search {
 public:
     Search(const Plant& plant, const std::optional<Scenario>& scenario, const PlanOptions& options)
         : given_devices_(plant.directory.devices.size()),
           owners_(flow_devices(plant.directory)),
           options_(options),
+          whole_(scenario),
           scenario_(judged_part(scenario, options)),
           plant_(plant),
           trial_(run_trials("The plant as it is", {run_of(plant, scenario_)}, options).front()) {
@@ -61,10 +86,12 @@ public:
         }
     }
 
-    Fix fix() {
+    Fix fix(Aim aim) {
         Fix fix{.before = trial_};
         const RadioSettings given = plant_.radio;
         grow();
+        if (aim == Aim::outlast_any_one_loss) fix.losses = add_twins();
+        const Plant with_its_twins = plant_;
         std::vector<Proof> unseen;
         for (std::uint64_t round = 0;; ++round) {
             const bool grown =
@@ -75,6 +102,9 @@ public:
                 !mend(std::ranges::max(unseen, {}, [&](const Proof& proof) { return shortfall(proof.trial); })))
                 break;
         }
+        const bool was_mended = plant_.positions.size() != with_its_twins.positions.size() ||
+                                plant_.radio.gateway_radios != with_its_twins.radio.gateway_radios;
+        if (fix.losses && was_mended) fix.losses = losses_of(plant_);
         fix.plant = plant_;
         fix.enough = enough();
         fix.sturdy = std::ranges::all_of(unseen, [&](const Proof& proof) { return shortfall(proof.trial) == 0; });
@@ -98,6 +128,34 @@ private:
         for (int round = 0; modelled && round < gateway_rounds && !enough(); ++round) {
             if (!add_gateways()) break;
         }
+    }
+
+    [[nodiscard]] Losses losses_of(const Plant& plant) const {
+        return find_losses(plant, whole_ ? std::optional(run_of(plant, *whole_).scenario) : std::nullopt, options_);
+    }
+
+    /// Takes the plant that loses the fewest loops, and gives its losses. A round may gain nothing by itself, as when a
+    /// loop depends on two gateways, so the next builds on it all the same.
+    Losses add_twins() {
+        Losses best = losses_of(plant_);
+        Plant plant = plant_;
+        Losses last = best;
+        for (int round = 0; round < twin_rounds && !plant.radio.links && loops_lost(last) > 0; ++round) {
+            const std::size_t devices = plant.positions.size();
+            plant = with_twins(std::move(plant), last);
+            if (plant.positions.size() == devices) break;
+            last = losses_of(plant);
+            // A loop that is not whole even without a loss counts in no loss.
+            if (loops_lost(last) >= loops_lost(best) ||
+                lost_loops(plant, last.intact).size() > lost_loops(plant_, best.intact).size())
+                continue;
+            Trial trial = run_trials("With twins", {run_of(plant, scenario_)}, options_).front();
+            if (shortfall(trial) > (enough() ? 0 : shortfall(trial_) + share_scatter)) continue;
+            plant_ = plant;
+            trial_ = std::move(trial);
+            best = last;
+        }
+        return best;
     }
 
     /// Two runs with seeds that no survey and no earlier round has had. What was added must also suit `other_sites`.
@@ -284,7 +342,8 @@ private:
     std::size_t given_devices_;
     DeviceIndexes owners_;
     const PlanOptions& options_;
-    Scenario scenario_;
+    std::optional<Scenario> whole_;
+    Scenario scenario_;    ///< The part that is judged.
     FlowIndexes counted_;  ///< All but those whose device the scenario stops or cuts off.
     std::set<std::string> doomed_loops_;
     Plant plant_;  ///< The best so far.
@@ -293,8 +352,8 @@ private:
 
 }  // namespace
 
-Fix find_fix(const Plant& plant, const std::optional<Scenario>& scenario, const PlanOptions& options) {
-    return Search(plant, scenario, options).fix();
+Fix find_fix(const Plant& plant, const std::optional<Scenario>& scenario, const PlanOptions& options, Aim aim) {
+    return Search(plant, scenario, options).fix(aim);
 }
 
 }  // namespace punctual::planner

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "punctual/planner/trial.hpp"
+#include "punctual/planner/losses.hpp"
 
 namespace punctual::planner {
 
@@ -19,12 +19,17 @@ struct Fix {
     /// Under its own site seed it has `enough_share`, and admits every flow.
     /// Flows whose device the scenario stops or cuts off are left out of that.
     bool enough = false;
-    bool sturdy = false;  ///< That holds on the other seeds too.
+    bool sturdy = false;           ///< That holds on the other seeds too.
+    std::optional<Losses> losses;  ///< Of the new plant, if it was to outlast any one.
 };
+
+enum class Aim : bool { carry_the_load, outlast_any_one_loss };
 
 /// Adds repeaters, then radios, then gateways, each only if simulation shows that it helps.
 /// Where the result falls short on another seed, it adds what that one needs too.
+/// To outlast any one loss, it also puts a twin beside each device whose loss costs a loop for good.
 /// A plant with measured links can only get radios.
-Fix find_fix(const Plant& plant, const std::optional<Scenario>& scenario, const PlanOptions& options);
+Fix find_fix(const Plant& plant, const std::optional<Scenario>& scenario, const PlanOptions& options,
+             Aim aim = Aim::carry_the_load);
 
 }  // namespace punctual::planner

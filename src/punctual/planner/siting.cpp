@@ -1,6 +1,7 @@
 #include "punctual/planner/siting.hpp"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 #include "punctual/air/modelled_links.hpp"
@@ -88,6 +89,15 @@ std::vector<Position> site_gateways(const std::vector<Position>& gateways, const
             ways_m[i] = std::min(ways_m[i], distance_m(needs[i].position, best));
     }
     return sites;
+}
+
+Position site_twin(Position place, const std::vector<Position>& taken, double range_m) {
+    const double step_m = std::clamp(range_m / 5, 1.0, beside_m);
+    const auto beside = [&](int east, int north) {
+        return whole_metres(place.x_m + east * step_m, place.y_m + north * step_m);
+    };
+    return std::ranges::max(std::array{beside(0, 1), beside(0, -1), beside(1, 0), beside(-1, 0)}, {},
+                            [&](Position site) { return nearest_m(taken, site); });
 }
 
 }  // namespace punctual::planner

@@ -26,6 +26,10 @@ struct Need {
 std::vector<Position> site_gateways(const std::vector<Position>& gateways, const std::vector<Need>& needs,
                                     std::size_t count);
 
+/// A place for a device that is to stand in for the one at `place`: so near that it has much the same neighbours, and
+/// as far as that allows from those that are `taken`.
+Position site_twin(Position place, const std::vector<Position>& taken, double range_m);
+
 double distance_m(Position one, Position other);
 
 }  // namespace punctual::planner

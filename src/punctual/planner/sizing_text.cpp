@@ -109,6 +109,49 @@ std::string verdict_text(const Plant& plant, const Fix& fix, bool added) {
     return fmt::format("{}{}.", verdict, all ? "" : ", leaving aside the devices that the scenario stops or cuts off");
 }
 
+Json loss_rows(const Plant& plant, const Losses& losses) {
+    Json rows = Json::array();
+    for (const Loss& loss : losses.losses) {
+        rows.push_back({{"device", name_of(plant, loss.device)},
+                        {"role", role_of(plant, loss.device)},
+                        {"promised_share", four_places(loss.share)},
+                        {"loops_lost", loss.lost},
+                        {"loops_interrupted", loss.interrupted}});
+    }
+    return rows;
+}
+
+std::string loss_lines(const Plant& plant, const Losses& losses) {
+    std::string text = "With every device: " + totals_text(plant, losses.intact);
+    if (const auto broken = lost_loops(plant, losses.intact); !broken.empty())
+        text += fmt::format("  not whole even so, and left out below: {}\n", listed(broken));
+    const double watched_s = losses.intact.watched_s() - to_seconds(loss_delay);
+    std::set<std::string> harmless;
+    for (const Loss& loss : losses.losses) {
+        if (loss.lost.empty() && loss.interrupted.empty()) {
+            harmless.insert(name_of(plant, loss.device));
+            continue;
+        }
+        text += fmt::format("\nWithout {} {}: share {:.3f} in the first {:g} s\n", role_of(plant, loss.device),
+                            name_of(plant, loss.device), loss.share, std::min(to_seconds(share_watch), watched_s));
+        if (!loss.lost.empty()) {
+            text += fmt::format("  still lost after {:g} s: {}\n", watched_s, listed(loss.lost));
+        }
+        if (!loss.interrupted.empty()) text += fmt::format("  interrupted: {}\n", listed(loss.interrupted));
+    }
+    if (harmless.size() > most_listed) {
+        text +=
+            fmt::format("\nNo other device's loop depends on any of the {} others that were tried\n", harmless.size());
+    } else if (!harmless.empty()) {
+        text += fmt::format("\nNo other device's loop depends on: {}\n", listed(harmless));
+    }
+    return text;
+}
+
+bool costs_no_loop(const Losses& losses) {
+    return std::ranges::all_of(losses.losses, [](const Loss& loss) { return loss.lost.empty(); });
+}
+
 }  // namespace
 
 std::string totals_text(const Plant& plant, const Trial& trial) {
@@ -185,42 +228,12 @@ std::string headroom_text(const Plant& plant, const Headroom& headroom) {
 std::string losses_json(const Plant& plant, const Losses& losses, const PlanOptions& options) {
     Json result = heading_json(plant, options);
     result["intact"] = trial_json(plant, losses.intact);
-    result["losses"] = Json::array();
-    for (const Loss& loss : losses.losses) {
-        result["losses"].push_back({{"device", name_of(plant, loss.device)},
-                                    {"role", role_of(plant, loss.device)},
-                                    {"promised_share", four_places(loss.share)},
-                                    {"loops_lost", loss.lost},
-                                    {"loops_interrupted", loss.interrupted}});
-    }
+    result["losses"] = loss_rows(plant, losses);
     return report::json_text(result, 1) + '\n';
 }
 
 std::string losses_text(const Plant& plant, const Losses& losses, const PlanOptions& options) {
-    std::string text = heading_text(plant, options) + "With every device: " + totals_text(plant, losses.intact);
-    if (const auto broken = lost_loops(plant, losses.intact); !broken.empty())
-        text += fmt::format("  not whole even so, and left out below: {}\n", listed(broken));
-    const double watched_s = losses.intact.watched_s() - to_seconds(loss_delay);
-    std::set<std::string> harmless;
-    for (const Loss& loss : losses.losses) {
-        if (loss.lost.empty() && loss.interrupted.empty()) {
-            harmless.insert(name_of(plant, loss.device));
-            continue;
-        }
-        text += fmt::format("\nWithout {} {}: share {:.3f} in the first {:g} s\n", role_of(plant, loss.device),
-                            name_of(plant, loss.device), loss.share, std::min(to_seconds(share_watch), watched_s));
-        if (!loss.lost.empty()) {
-            text += fmt::format("  still lost after {:g} s: {}\n", watched_s, listed(loss.lost));
-        }
-        if (!loss.interrupted.empty()) text += fmt::format("  interrupted: {}\n", listed(loss.interrupted));
-    }
-    if (harmless.size() > most_listed) {
-        text +=
-            fmt::format("\nNo other device's loop depends on any of the {} others that were tried\n", harmless.size());
-    } else if (!harmless.empty()) {
-        text += fmt::format("\nNo other device's loop depends on: {}\n", listed(harmless));
-    }
-    return text;
+    return heading_text(plant, options) + loss_lines(plant, losses);
 }
 
 std::string fix_json(const Plant& plant, const Fix& fix, const PlanOptions& options) {
@@ -236,6 +249,9 @@ std::string fix_json(const Plant& plant, const Fix& fix, const PlanOptions& opti
         result["added"].push_back(
             {{"device", name_of(fix.plant, i)}, {"role", role_of(fix.plant, i)}, {"x_m", at.x_m}, {"y_m", at.y_m}});
     }
+    if (fix.losses)
+        result.update(
+            {{"outlasts_any_one_loss", costs_no_loop(*fix.losses)}, {"losses", loss_rows(fix.plant, *fix.losses)}});
     for (const Proof& proof : fix.proofs) {
         result["after"].push_back(trial_json(fix.plant, proof.trial));
         result["after"].back().update({{"site_seed", proof.site_seed}, {"seed", proof.trial.scenario.seed}});
@@ -251,8 +267,14 @@ std::string fix_text(const Plant& plant, const Fix& fix, const PlanOptions& opti
         text += fmt::format("With {}site_seed {}, seed {}: {}", additions.empty() ? "" : "these, ", proof.site_seed,
                             proof.trial.scenario.seed, totals_text(fix.plant, proof.trial));
     }
-    return text + remainder_text(fix.plant, fix.proofs.front().trial) + '\n' +
-           verdict_text(plant, fix, !additions.empty()) + '\n';
+    text += remainder_text(fix.plant, fix.proofs.front().trial);
+    const std::string verdict = verdict_text(plant, fix, !additions.empty());
+    if (!fix.losses) return text + '\n' + verdict + '\n';
+    return fmt::format("{}\n{}\nFor the load: {}\nFor any one loss, on seed {} alone: {}\n", text,
+                       loss_lines(fix.plant, *fix.losses), verdict, options.seed,
+                       costs_no_loop(*fix.losses) ? "No loop that is whole is lost for good."
+                       : plant.radio.links        ? "NOT enough, and with measured links no device can be added."
+                                                  : "NOT enough, and more twins did not help.");
 }
 
 }  // namespace punctual::planner
