@@ -96,6 +96,23 @@ TEST_F(Confirming, ALargePlantGetsOneRoundAndNoOffersIfManyFailInIt) {
     }
 }
 
+TEST_F(Confirming, ALargePlantKeepsItsOffersIfNoMoreFlowsFallThanByChance) {
+    plant.directory.flows.resize(1000, plant.directory.flows.back());
+    const auto without = [](std::ptrdiff_t first, std::size_t flows) {
+        std::vector admitted(1000, true);
+        std::fill_n(admitted.begin() + first, flows, false);
+        return std::vector{trial(admitted)};
+    };
+    std::vector<std::optional<Terms>> asked(1000);
+    std::fill_n(asked.begin() + 1, 6, weaker);
+    const auto is_withdrawn = [&](const std::vector<Trial>& after) {
+        return confirm_offers(plant, without(1, 6), asked, [&](const Plant&) { return after; }).withdrawn;
+    };
+    EXPECT_FALSE(is_withdrawn(without(100, 12)));
+    EXPECT_TRUE(is_withdrawn(without(100, 16)));
+    EXPECT_TRUE(is_withdrawn(without(0, 1)));
+}
+
 TEST(Offers, TheTermsSuitTheCause) {
     EXPECT_EQ(terms_to_try({.deadline = 1s, .q = 0.999}, "budget_spent", {}).front(), (Terms{1s, 0.99}));
     EXPECT_EQ(rates_to_try({.deadline = 1s, .q = 0.9}, "shed", 50ms).front(), (Terms{1s, 0.9, 100ms}));

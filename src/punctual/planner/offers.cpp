@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 #include "punctual/planner/packing.hpp"
 #include "punctual/plant/limits.hpp"
@@ -40,13 +41,19 @@ double next_lower(double q) {
 
 /// Whether fewer flows are admitted down to some priority, or fewer loops are whole, or the share has fallen.
 bool is_worse(const Plant& plant, const Trial& before, const Trial& after) {
-    std::map<std::uint8_t, int> gains;
+    std::map<std::uint8_t, std::vector<int>> gains;
     for (std::size_t i = 0; i < before.admitted.size(); ++i)
-        gains[plant.directory.flows[i].spec.priority] += int{after.admitted[i]} - int{before.admitted[i]};
+        gains[plant.directory.flows[i].spec.priority].push_back(int{after.admitted[i]} - int{before.admitted[i]});
     int gained = 0;
-    for (const auto& [priority, gain] : gains) {
-        gained += gain;
-        if (gained < 0) return true;
+    int changed = 0;
+    for (const auto& [priority, own] : gains) {
+        for (const int gain : own) {
+            gained += gain;
+            changed += std::abs(gain);
+        }
+        // Chance would move as many flows in as out, give or take the root of their number.
+        const bool allows_for_chance = before.admitted.size() >= flows_for_chance && priority > 0;
+        if (-gained > (allows_for_chance ? 2 * std::sqrt(changed) : 0)) return true;
     }
     return lost_loops(plant, after).size() > lost_loops(plant, before).size() ||
            promised_share(after.findings.counts) < promised_share(before.findings.counts) - share_scatter;
