@@ -26,7 +26,7 @@ Wall time for Marrowind on a busy machine, two runs at once:
 
 The rows are not like for like: the simulator and the router changed between them. The first runs keep their 60 s. In
 Marrowind's `quiet`, 92% of flows were admitted by 15 s, but most others stayed pending, without a reason, until 45 s.
-The runs for offers need no reasons.
+The runs for offers need no reasons. The 25 s later proved too short for a large plant: see [the wait for `plan`](simulator-speed.md).
 
 With `punctual`, 2,541 flows were admitted when quiet and 2,534 in the alarm. Which flows near their limit fall out
 differs between the two runs, so the docs advise several seeds.
@@ -85,6 +85,14 @@ With both, and the second runs below, it took 69 minutes. The steps were not tim
 beside the intact run. A process is forked because the simulation is a web of pointers and closures that can't be copied. Only the scratch files needed care.
 
 A loop that does not lead through the lost device must fall in a second run too. Eight relays are left with a loop that is interrupted, and none costs one for good.
+
+## Fixing for any one loss
+
+Each device whose loss costs a loop for good gets a twin up to 3 m away, which has the same neighbours and its own shadowing. Relays get theirs all at once, and gateways one a round, since a third gateway may stand in for two.
+Siting by the survivors' reach was not built: a twin needs no model of what the mesh will do. The pilot's alarm gets three gateways, in 90 s of processor time.
+
+A tester, a model, killed every gateway and repeater of its fixed plants in `sim`, on two other seeds. In 45 of 46 runs every loop was whole again. The other was a chain, where a gateway's loss left a weak link on 2 of 9 seeds.
+So the verdict names its one seed. That chain also got five repeaters where one more gateway would have done. Measured links and a complex were not tried.
 
 ## Fixes under other site seeds
 
@@ -160,6 +168,6 @@ With a scenario there is a `scenario` beside each `quiet`. The one at the top al
 | slower rates | a flow's `rate` has `period_ms` and `min_period_ms`, and `with_rates` is like `with_offers`. `offer` and `rate` have `watchdog_ms` if that must rise |
 | the headroom | `headroom` has `gateways` (`gateway`, `load`, `promised_share`, `carried`, `failed`, `headroom`), `relays` (`device`, `load`, `promised_share`, `on_air`, `headroom`), `relay_carried`, `can_burst`, `left_out`, and `largest_alarm` and `too_large` (`sensors`, `messages_per_s`, `promised_share`, `loops_lost`) |
 | `--any-one-loss` | after `seed`, only the run `intact`, and `losses` (`device`, `role`, `promised_share`, `loops_lost`, `loops_interrupted`) |
-| `--fix` | after `seed`, only `enough`, `enough_under_other_site_seeds`, `gateway_radios`, `added` (`device`, `role`, `x_m`, `y_m`), the run `before`, and the runs `after`, each with its `site_seed` and `seed` |
+| `--fix` | after `seed`, only `enough`, `enough_under_other_site_seeds`, `gateway_radios`, `added` (`device`, `role`, `x_m`, `y_m`), the run `before`, and the runs `after`, each with its `site_seed` and `seed`. With `--any-one-loss`, also `outlasts_any_one_loss` and the new plant's `losses` |
 
 Each of those runs has `promised_share`, `not_admitted`, `loops`, `loops_lost` and `promises_kept`.

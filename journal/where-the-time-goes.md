@@ -2,7 +2,7 @@
 
 The main job is Marrowind's alarm at full size: 2,580 devices, six gateways and 12,442 messages a second. It lasts as long as the alarm, so what can be slow is the cold start and each message. The machines are the nodes, and what they spend is their radios' time.
 
-Simulated figures are one run each at a89d064f, on seed 1, of `build/bin/time_spent PLANT SCENARIO`. "Loss" is a tenth of all frames. Live figures are from `tools/live_figures.py`.
+Simulated figures are one run each at a89d064f, on seed 1, of `build/bin/time_spent PLANT SCENARIO`. The simulator's own time is in [another entry](simulator-speed.md). "Loss" is a tenth of all frames. Live figures are from `tools/live_figures.py`.
 
 ## The table
 
