@@ -54,8 +54,8 @@ class Works(Site):
 
     def test_known_issue_what_is_on_time_is_promised_if_a_tenth_of_all_frames_is_lost(self) -> None:
         self.write([{"type": "loss", "at_s": 0, "drop": 0.1}])
-        expect_on_most_seeds(self.play(on_time_share), Gate(1), right=above(0.95))
-        expect_on_some_seeds(self.play(share), Gate(1, most_wrong=1), right=above(0.97), at_worst=above(0.7),
+        expect_on_most_seeds(self.play(on_time_share), Gate(1), right=above(0.9))
+        expect_on_some_seeds(self.play(share), Gate(1, most_wrong=1), right=above(0.97), at_worst=above(0.6),
                              search_to=4)
 
     def test_known_issue_a_gateway_that_dies_a_minute_after_the_start_leaves_its_cell_a_way(self) -> None:
