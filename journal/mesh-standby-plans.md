@@ -78,3 +78,49 @@ Where they don't, it would be the same long path, and would also need two region
 At SIGUSR1 a gateway stops saying that it is ready, serves until the standby plan starts, and passes the notice down its own tree. In the story, 144 flows lost nothing on six seeds.
 SIGTERM is left as it was, since a restart of 200 ms costs less than two changes of plan, and the unit file tells the two apart.
 A model tried it on the live pilot, on a busy machine, with a gateway that was restarted at once. No promise broke, 1 to 2% of messages missed around each stop, and one return marked valves for 2 s.
+
+## Full gateways
+
+These runs are on the small sites of [dead relays](mesh-dead-relays.md), with one radio a gateway. One dies 8 s into the alarm, for 20 s. Each triple is the share, priority 0 and loops held, as the mean of four sites with one run each.
+
+| | |
+|---|---|
+| The cell stays dark | 0.733, 0.720, 0.29 |
+| A whole standby plan, delivered before the first start | 0.753, 0.856, 0.17 |
+| One that mends the running plan, likewise | 0.704, 0.782, 0.18 |
+
+A mended plan leaves 40 to 75% of the parts as they are, so it could be sent as differences. But it hangs whole branches on relays that have no room, so neither it nor differences were built.
+Even the whole plan gains little share, since the switch costs the surviving cells 20 to 45% of their messages for up to 3 s.
+
+A second way for priority 0 was again not built. On these sites the standby plan carries 87 to 99% of priority 0 from its second second on, wherever the paths are short enough. That bounds the gain.
+
+**Delivery.** Such sites start before their standby plans are delivered, and a full gateway then sent one part in 3 s. At 60 times that pace all were there 20 s later, but calm fell to 0.69 of the share on one site.
+The pace is now five times the old one, which cost those sites nothing that one run shows.
+Marrowind with two radios then holds 0 to 63% of each plan after a minute, and has 99.8% of its commands on time meanwhile. It marks some 200 slow flows for 10 s, which was not compared with the old pace.
+
+**A half-delivered plan is worse than none.** One that started with 125 of 187 parts gave 0.62, where the dark cell gave 0.71. A stalled standby plan must now gain half of the devices that have no way.
+
+### The return cost more than the death
+
+Marrowind with two radios, whose gateway dies 12 s into the alarm and is back after 20 s. Its standby plan is held. One run each, of 50 scored seconds:
+
+| | share | on time 8 to 13 s after the return |
+|---|---|---|
+| Before | 0.846 | 0.86 |
+| Only the last change below | 0.851 | 0.86 |
+| Reports that echo the outage cause no patch, and the gateway learns of the alarm from its peers | 0.878 | 0.96 |
+| Also, relays forget their shedding when their parent is back | 0.888 | 0.98 |
+
+The first guess was the shedding, since most marks said `shed`. The cause was a patch: a report that told of noise was never taken for an echo, and a node whose noise has once changed tells it in every report.
+So the first relays were moved off the gateway as it returned, and lost their appointments for good. On ten paired runs of the small sites, forgetting gained 0.005, which is within chance.
+
+On `any` 4, a returning gateway told of no load before it was ready. That started the standby plan which its load had held back, and the share was 0.12 to 0.35 for the next 10 s. Only a ready gateway's load now counts.
+That run was not repeated with the change.
+
+### Two tests, read again
+
+A model that had not changed them read the last changes to `rejoining_test` and `test_all_gateways_restart`. Both are stricter than before.
+The first allowed a promised miss up to 12 s after the fault, and now allows none after 2 s, which includes the range that it no longer checks by itself.
+The second allowed 15 s on one seed, and now 3 s on each of four. Its gate allows no wrong seed, so it needs no floor.
+
+The same model tried a late gateway's annexing with a second death, a blackout and a power dip, in six runs. No promise broke. With another gateway's death, the share was 0.03 to 0.05 lower than without annexing.
