@@ -21,6 +21,8 @@ constexpr int reports_quiet = 20;
 constexpr int reports_journey = 150;
 /// Of one radio's time. While no gateway has this load, whole plans arrive quickly and harm no flow.
 constexpr std::size_t least_percent_to_annex = 25;
+/// The plant is divided anew once one device in so many has joined a region since the last time.
+constexpr std::size_t devices_for_a_latecomer = 5;
 constexpr Duration rest_after_unsound_plan = 2s;
 /// A whole plan or a hop key that is made without a gateway strands the devices that only it can reach, which then take
 /// 10 s to find again. So those wait this long for it. Gateways refuse a revoked device's messages meanwhile.
@@ -105,8 +107,9 @@ bool Dispatcher::needs_new_regions(Instant now) const {
         if (!std::ranges::all_of(region->members.gateways, is_wanted)) return true;
         planned += region->members.gateways.size();
     }
-    // Borders that were drawn for a few devices would part the rest from their best neighbours.
-    if (regions.size() > 1 && 2 * joined_since_drawn_.size() > view_.lists.devices.size() && !view_.is_changing())
+    // Borders that were drawn without many of the devices would part others from their best neighbours.
+    if (regions.size() > 1 && devices_for_a_latecomer * joined_since_drawn_.size() > view_.lists.devices.size() &&
+        !view_.is_changing())
         return true;
     return planned < wanted.size() && now >= ready_since_ + (planned > 0 ? patience_with_a_return : 0s);
 }
