@@ -1,6 +1,7 @@
 """`punctual links` on a record, held against what the scenario did and against the radio model."""
 import csv
 import json
+import shutil
 import statistics
 from typing import Any
 
@@ -51,12 +52,17 @@ class RecordedLinks(ProgramTest):
         self.assertRegex(self.punctual("links", "record", "PT-1040"), r"(?s)joined 2 times.*\nchannel +11 +12 ")
 
     def test_a_device_that_has_lost_links_has_no_good_one_from_before(self) -> None:
-        self.record('[[event]]\ntype = "obstruct"\nat_s = 25\nloss_db = 17\n'
-                    'devices = ["PT-1029", "LT-1044", "TT-1047"]\n')
-        devices = self.links("PT-1029", "LT-1044", "TT-1047")
-        cut = [device["links"] for device in devices
-               if sum(link["state"] == "lost" for link in device["links"]) > 1]
-        self.assertTrue(cut)
+        cut: list[Any] = []
+        # On about one seed in five, none of these devices loses two links.
+        for seed in range(1, 9):
+            shutil.rmtree(self.scratch / "record", ignore_errors=True)
+            self.record(f'seed = {seed}\n[[event]]\ntype = "obstruct"\nat_s = 25\nloss_db = 17\n'
+                        'devices = ["PT-1029", "LT-1044", "TT-1047"]\n')
+            cut += [device["links"] for device in self.links("PT-1029", "LT-1044", "TT-1047")
+                    if sum(link["state"] == "lost" for link in device["links"]) > 1]
+            if len(cut) >= 2:
+                break
+        self.assertGreaterEqual(len(cut), 2)
         self.assertNotIn("good", {link["state"] for links in cut for link in links if link["age_s"] > 35})
 
     def test_the_signal_of_a_parent_link_follows_an_obstacle_that_comes_and_goes(self) -> None:
