@@ -445,6 +445,18 @@ TEST_F(CrowdedReceipts, ThatWereLostAreRepeatedForAControllerInDoubt) {
     EXPECT_LT(now, issued[1] + 1s);
 }
 
+TEST_F(CrowdedReceipts, OfLongCommandsGoAtOnceSinceARelaysSlotMayHoldNoBundle) {
+    flow.payload_bytes = 16;
+    open(flow);
+    run_for(5s);
+    for (Serial serial = 0; serial < 4; ++serial) {
+        root->send_command(now, flow.id, serial, Payload(flow.payload_bytes, 1), now + flow.deadline,
+                           {true, serial == 0});
+        run_for(250ms);
+        EXPECT_EQ(gateway.arrivals.size(), serial + 1);
+    }
+}
+
 TEST_F(CrowdedReceipts, OfASlowValveGoAtOnce) { EXPECT_THAT(receipts_after({0, 1, 2}, 600ms), ElementsAre(1, 2, 3)); }
 
 TEST_F(CrowdedReceipts, OfUrgentCommandsGoAtOnce) {

@@ -237,6 +237,15 @@ TEST_F(Proofs, ARegionsFirstReportsAreSpreadAndARestartedDevicesIsPrompt) {
     EXPECT_LT(at_once, 100);
 }
 
+TEST(SeenMessages, TakeARepeatedBundleOfReceiptsOnce) {
+    SeenMessages seen(16);
+    Message bundle{.kind = Kind::receipt, .bundled = true, .expires = start + notice_life};
+    ASSERT_TRUE(seen.add(start, bundle));
+    bundle.urgent = true;
+    EXPECT_TRUE(seen.add(start + 300ms, bundle));
+    EXPECT_FALSE(seen.add(start + 330ms, bundle));
+}
+
 TEST_F(Proofs, HeartbeatsAreBareUnlessARelayWouldTakeThemForCopies) {
     carrier.dates.time.emplace();
     for (const Duration gap : {100ms, 300ms, 700ms, 1350ms}) {

@@ -269,6 +269,8 @@ void Valve::repeat_receipts(Instant now) {
         while (next != sent_receipts_.end() && can_join(bundle, *next)) bundle.push_back(*next++);
         Message message = to_message(bundle, flow_, context_.key);
         message.tenure = receipts_tenure_;
+        // It has little time left. The flag also tells it from the lost bundle, which relays would take it to copy.
+        message.urgent = true;
         context_.carrier.submit(now, message);
     }
     sent_receipts_.erase(sent_receipts_.begin(), next);

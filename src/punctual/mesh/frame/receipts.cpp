@@ -19,9 +19,8 @@ Instant wanted_by(const Message& message) {
 
 bool can_join(const Receipts& receipts, const Receipt& next) {
     if (receipts.empty()) return true;
-    return receipts.size() < most_bundled && next.serial == receipts.back().serial + 1 &&
+    return receipts.size() < most_bundled_of(next.payload.size()) && next.serial == receipts.back().serial + 1 &&
            next.payload.size() == receipts.back().payload.size() && next.meaning == receipts.back().meaning &&
-           (receipts.size() + 1) * (1 + next.payload.size()) <= max_payload_bytes &&
            next.at - receipts.front().at <= longest_receipt_hold;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "punctual/mesh/frame/message_key.hpp"
@@ -15,6 +16,12 @@ struct Receipt {
 };
 
 inline constexpr std::size_t most_bundled = 3;
+/// How many receipts of this payload may go as one. A bundle may leave its planned way, and a relay's slot is sure to
+/// hold no more than a small parcel. Longer receipts would save little by sharing a header.
+constexpr std::size_t most_bundled_of(std::size_t payload_bytes) {
+    constexpr std::size_t most_body_bytes = 27;
+    return std::clamp<std::size_t>(most_body_bytes / (payload_bytes + 1), 1, most_bundled);
+}
 /// A bundle tells the age of each receipt in these units, rounded up.
 inline constexpr Duration bundle_age_unit = 2500us;
 static_assert(longest_receipt_hold <= 255 * bundle_age_unit);

@@ -66,9 +66,8 @@ Load load_of(const FlowSpec& flow, Headroom headroom, const SlotSizes& sizes) {
     const double calm = planned_rate(flow, flow.period, sizes);
     const double fastest = planned_rate(flow, flow.min_period, sizes);
     if (flow.direction == Direction::down) {
-        const auto bundled = std::clamp<std::size_t>(
-            std::min<std::size_t>(longest_receipt_hold / flow.min_period, max_payload_bytes / receipt_bytes(flow, 1)),
-            1, most_bundled);
+        const auto bundled =
+            std::clamp<std::size_t>(longest_receipt_hold / flow.min_period, 1, most_bundled_of(flow.payload_bytes));
         const double bundles = fastest / static_cast<double>(bundled);
         return {.messages = bundles, .bits = bundles * usual_bits(Kind::receipt, receipt_bytes(flow, bundled))};
     }
@@ -87,7 +86,8 @@ Load load_of(const FlowSpec& flow, Headroom headroom, const SlotSizes& sizes) {
 Needs upward_needs(const FlowSpec& flow, const SlotSizes& sizes) {
     if (flow.direction == Direction::up)
         return {flow.deadline, largest_bits(Kind::reading, flow.payload_bytes), load_of(flow, {}, sizes).bits};
-    return {longest_receipt_hold, largest_bits(Kind::receipt, receipt_bytes(flow, most_bundled))};
+    return {longest_receipt_hold,
+            largest_bits(Kind::receipt, receipt_bytes(flow, most_bundled_of(flow.payload_bytes)))};
 }
 
 /// The flows whose devices the model has.
