@@ -47,3 +47,43 @@ A patch that starts part by part was not built. It would reverse the links of a 
 | The old gateways help at the urgent pace after 3 s | 0.862, 0.301 | 0.897, 0.268 | `any` 3 and 7 |
 | They help at once, at a fifth of it | 0.739 | 0.728 | the mean of six sites |
 | Start 1.5 s after 88% hold it, not 4 s, together with the [fairer errands](mesh-power-dips.md) | 0.742 | 0.728 | the same six, with no help |
+
+The fairer errands were later [reverted](mesh-power-dips.md), so the start's own gain is not known. The runs with annexing also had the fix for useless clock answers, which gains about 0.02 on a whole plan.
+
+## The scoreboard's scenario
+
+The alarm lasts 90 s. One run each, on layouts that the design was tuned on or near, from d484781b to the first form of annexing. Other changes of the same hour are in it too. No unused draw was played.
+
+| site | share | priority 0 | loops held |
+|---|---|---|---|
+| `hall` 1 | 0.882 to 0.927 | 0.993 to 0.989 | 0.50 to 0.38 |
+| `skid` 1 | 0.782 to 0.720 | 0.768 to 0.704 | 0 to 0.10 |
+| `skid` 2 | 0.745 to 0.836 | 0.809 to 0.869 | 0 to 0.17 |
+| `skid` 3 | 0.775 to 0.877 | 0.797 to 0.898 | 0 to 0.43 |
+| `hall` 2, `yard` 1 and 2, afterwards only | 0.945, 0.905, 0.897 | 1, 0.938, 0.943 | 1, 0.78, 0.78 |
+| `works` 1, afterwards only | 0.739 | 0.871 | 0 |
+
+`works` had about 0.80 in [an earlier run](mesh-late-gateways.md), so it may have lost. In a later run its cell started 30 s after the power, and 0.89 were promised at the end. There the first plan had come so late that a third of the traffic was still on trial as the alarm began.
+
+## What went wrong
+
+**A patch undid the gain on `skid` 1.** With no patches that run had 0.815. The cell's first patch changed 62 parts of 104, for two lost links.
+
+- The first guess was that valves lost their routes with their detours. Mending that changed nothing in this run. It is kept, since detours through annexed devices are common.
+- The cause: a region's survey was cut down to its own nodes. A short report counts as a table with room, so links that only one end had named looked one-way. The annexed cell had been planned with the whole survey.
+  Patches beside an annexed cell now see all of it, and avoid the other regions' slots. They then had 7 to 11 parts.
+
+Even those cost `skid` 1: 0.618 against 0.671 with no patches, on a later build whose first plan was poor. On layouts 2 and 4 no patch was needed, and the shares were 0.903 and 0.799.
+
+## The trial
+
+A second model played two plants of 190 devices with one radio a gateway. The late gateway died again during and after the annexing, another one did, all lost power, and a quarter of the devices did. No promise broke, and all recovered.
+If another gateway died 4 s after the late one came, the share was 0.47, against 0.52 with whole plans. Any other change of plans now voids a cell that has not started. That case was not played again.
+
+In one run of 7 minutes in an alarm, 0.98 were promised with the annexed cell. That fell to 0.74 at 255 s, which was not traced, and was 0.97 after the whole plan. Two late gateways at once were not tried.
+
+## What stands in the way
+
+- **The cell's delivery still takes 6 to 16 s, and 20 to 30 s on `yard` and `works`.** Pieces wait for up to 2 s at a busy relay before they contend. Lending an appointment to a piece would end that. Not built.
+- **No standby plans for 90 s.** The annexed devices could go back to their old parts, whose slots are still there, for the price of a notice. Not built.
+- **Loops.** Most of `skid`'s are marked in the overload before the cell starts, and no faster change would save those.

@@ -60,3 +60,8 @@ With 17 s, and calls into the appointment of a parent that has no window, there 
 
 A holder of the join key can take a device off its plan if seven calls to its parent fail in a row. A minute of forgeries moved a device in one
 run of 60, on a link with 11 dB of margin. The run was not traced, and a fade is the likely cause.
+
+## A batch of pings that a cut shortens
+
+A cut of the wires for 3 s made one cell of the pilot miss its slots ten seconds after the cut had healed, on one seed of 100. The cut had begun during a batch of pings, and the few answers gave a rate that was 3 ppm off.
+The gateway kept that while it was alone, and its devices took it over and trusted it. Such a batch now counts only if its round trip is as short as the best. That cured the seed. The new rate of such seeds was not measured.

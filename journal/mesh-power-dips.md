@@ -29,3 +29,25 @@ Those were lower than the chain's new ranks, which rest on one beacon a hop. So 
 | And a relay announces that it has its plan | 3.5, 2.5, 2.0 s, and 7.4 and 4.9 s in the shorter run. These runs also had the bit |
 
 On layout 2, on `hall` and on `skid`, the asks were never late, and the changes gain nothing. One seed of `hall` lost 0.03 with the last row, so a relay in a crowd does not announce.
+
+## A second look at the pieces
+
+Layout 1, with a dip 10 s into an alarm of 40 s. Variants were forked from one run at the dip, one run each. The figures are the seconds until nine tenths of the restarted devices run their plans, and the share on time.
+
+A trace showed two things. A node serves its oldest parcel first, so one for a relay that has no plan yet held up all others for 2.5 s. And those failures made the gateway back off to 30 tries a second.
+
+| change | `skid` | `yard` |
+|---|---|---|
+| none | 11.5, 0.923 | 23.0, 0.906 |
+| Parcels leave a link after two failures, and contend | 14.1, 0.923 | 19.7, 0.905 |
+| And failing links go last, and pieces skip the backoff | 11.2, 0.939 | 17.3, 0.917 |
+| And four times the pace, with more pieces in flight | 13.2, 0.918 | 17.4, 0.918 |
+| And no device starts before 4 s, so that pieces cross relays that have no plan | 8.2, 0.937 | 12.0, 0.917 |
+
+Relays without a plan pass 55 pieces a second, against about 15 with one. But the flows behind them then wait too, so nothing is gained. With all back after 3 s, about 0.965 would be on time.
+
+**The third row's two rules were landed as 29e9a428, and reverted in 41781ba4.** A second model found that they hurt a plant of 30 devices on four channels with a fifth of all frames lost, where sound links keep breaking for a moment.
+The share there, over 16 seeds, was 0.28 with both, 0.33 without skipping the backoff, 0.43 without the cost for failures too, and 0.48 with none of it. A rule must tell a restarted neighbour from a lossy one.
+
+**Kept:** a frame with only parcels gets no clock in answer. Links that carry only parcels have no clock, so each piece drew an answer, which met the next piece a cycle later in the same window.
+At the gateways of `any` 7, 34% of such frames followed a success, against 79% on links with a clock. With a late gateway and a whole plan, the share rose by 0.021, 0.011, 0.020 and 0.025 on `any` 4, 5, 7 and 3.

@@ -60,3 +60,10 @@ The 48 were not traced. The first ten fail alike at 1f756eb5, before [heavy mark
 - The planner does not know which flows its last plan held. Keeping a plan that worked, across epochs too, would remove the commonest cause. Planning by bounds [did not](mesh-after-faults.md#what-failed).
 - A flow with q = 0.999 and 120 ms seldom fits even one hop, since Chernoff's bound at the mesh's fixed theta adds 114 ms. In seed 3100255 every reading was on time.
 - After the crash of a loaded relay, some children bridge the loss and put off their report, although the bridge sheds their flows. Those that do report are patched onto a relay with one appointment. The whole plan that would end this takes 14 s to deliver, and each further patch voids it.
+
+## A fourth count
+
+At d484781b, 17 of the seeds 1 to 400 fail so, and none breaks another rule. As `not_readmitted`: `no_route` 4, `busy_relay` 3, `on_trial` 2, `path_too_slow` 2, `weak_link` 2, `missing` 1 and `shed` 1. As `stuck`: `budget_spent` 1 and `shed` 1.
+
+Seeds 34 and 45 have valves whose budgets were lost with the disks, and whose spare commands expire in the mesh. **A wrong guess:** that some link has no clear window that is long enough, since a spare command never pre-empts.
+An exception for that case changed nothing in four of the failing seeds, played on a later build, and was dropped. The cause is still open.

@@ -53,3 +53,9 @@ No promise broke. From 66 to 87% were on time in the first 2 s, and all flows we
 - If every disk is older than the plan that the devices run, the gateways resume the wrong one. With all three of the pilot's disks set back by 30 s, patches and new plans mended that in 40 s. The fault model allows one such disk.
 - A restart of the gateways no longer brings a new survey. That takes a restart of the devices too. So a poor survey now outlasts a blackout.
   In one of 185 seeds of `time-source-loop`, links kept breaking for the last 200 s, and the share was 0.51 and the valves' 0.12. Network time was sound. The survey of the first restart, taken while the first relays were off, is the likely cause; that was not shown.
+
+## The poor plan had another cause
+
+The guess above was wrong: the survey was sound. In a traced seed, the gateways began a new epoch while the first relays were off. The far devices were heard at -101 dBm, and became a region of their own on that link.
+The relays then joined the other region, and no plan of a region can use another's devices. Borders were drawn anew only once half of the devices had come late. It is a fifth now.
+With only that restart, 7 of 300 seeds had a share or a share on time under 0.98, and now 2 have. Both of those have over 0.99 on time.
