@@ -57,17 +57,18 @@ The alarm lasts 90 s. One run each, on layouts that the design was tuned on or n
 | site | share | priority 0 | loops held |
 |---|---|---|---|
 | `hall` 1 | 0.882 to 0.927 | 0.993 to 0.989 | 0.50 to 0.38 |
+| `hall` 2 | 0.911 to 0.945 | 1 to 1 | 1 to 1 |
 | `skid` 1 | 0.782 to 0.720 | 0.768 to 0.704 | 0 to 0.10 |
 | `skid` 2 | 0.745 to 0.836 | 0.809 to 0.869 | 0 to 0.17 |
 | `skid` 3 | 0.775 to 0.877 | 0.797 to 0.898 | 0 to 0.43 |
-| `hall` 2, `yard` 1 and 2, afterwards only | 0.945, 0.905, 0.897 | 1, 0.938, 0.943 | 1, 0.78, 0.78 |
+| `yard` 1 and 2, afterwards only | 0.905, 0.897 | 0.938, 0.943 | 0.78, 0.78 |
 | `works` 1, afterwards only | 0.739 | 0.871 | 0 |
 
 `works` had about 0.80 in [an earlier run](mesh-late-gateways.md), so it may have lost. In a later run its cell started 30 s after the power, and 0.89 were promised at the end. There the first plan had come so late that a third of the traffic was still on trial as the alarm began.
 
 ## What went wrong
 
-**A patch undid the gain on `skid` 1.** With no patches that run had 0.815. The cell's first patch changed 62 parts of 104, for two lost links.
+**A patch undid the gain on `skid` 1.** With no patches that run had 0.815. The cell's first patch changed 62 parts of 104, after three reports of lost links.
 
 - The first guess was that valves lost their routes with their detours. Mending that changed nothing in this run. It is kept, since detours through annexed devices are common.
 - The cause: a region's survey was cut down to its own nodes. A short report counts as a table with room, so links that only one end had named looked one-way. The annexed cell had been planned with the whole survey.
@@ -86,4 +87,4 @@ In one run of 7 minutes in an alarm, 0.98 were promised with the annexed cell. T
 
 - **The cell's delivery still takes 6 to 16 s, and 20 to 30 s on `yard` and `works`.** Pieces wait for up to 2 s at a busy relay before they contend. Lending an appointment to a piece would end that. Not built.
 - **No standby plans for 90 s.** The annexed devices could go back to their old parts, whose slots are still there, for the price of a notice. Not built.
-- **Loops.** Most of `skid`'s are marked in the overload before the cell starts, and no faster change would save those.
+- **Loops.** On `skid` 2 with a whole plan, 18 of 30 were marked before the gateway even had power. No faster change saves those.
