@@ -36,6 +36,9 @@ A child that has two spans in a row without a poll counts a failed try, so a dea
 | routes are priced for 0.6 of the radio, so more relays take commands | 0.44 on two cuts | 0.94 / 0.94 / 0.66 |
 | as kept: that price follows the load of readings | 0.50 / 0.99 / 0.90 | 0.93 / 0.96 / 0.74 |
 
+With the other changes of the same hours, those cuts have 0.52 / 1.00 / 1.00, and `skid` 1 and 2 with `any` 3, 7 and 11 have 0.95 / 0.98 / 0.85, for 0.62 / 0.90 / 0.09 with slots before them.
+**These are the layouts that were tuned on.** Marrowind's whole alarm, which was not, has 0.504 / 0.994 / 0.78 in one run, with 117 flows that chatter. It had 0.382 / 0.993 / 0.10, on another seed.
+
 Without riding, two cuts had 0.29 for 0.37, in an earlier set with the alarm 15 s sooner. With a tenth of all frames lost, `skid` 1 went from 0.17 / 0.28 to between 0.31 and 0.46, with priority 0 at about 0.4.
 
 ## Where polls lose
@@ -47,13 +50,19 @@ Without riding, two cuts had 0.29 for 0.37, in an earlier set with the alarm 15 
 | `rack` 1 and `yard` 1, lossy | 0.77, 0.76 | 0.69, 0.48 |
 
 These have few commands, so they already had five slots. An exchange takes 60 ticks where a slot takes 51, and a span takes half of a relay's time from its children.
-Hence the rule, which has no constant of its own: **a lone radio polls if gaps for commands would cost it a slot.** That is about 22 valves at ten commands a second.
+Hence the rule, which has no constant of its own: **a lone radio polls if gaps for commands would cost it a slot.** That is about 20 valves at ten commands a second.
+
+The rule does not look at the band. A plant of 90 devices and two polling gateways, on four layouts with three channels, had 0.82 for 0.93 with the earlier build's slots. On three layouts with two channels it had 0.60 for 0.56.
+The cause was not traced. An idle child is polled in every cycle, where an appointment rests, and two gateways that are planned apart may poll on one channel at once.
+With one channel, or at 100 kbit/s, that plant is overloaded either way (0.03 and 0.05, for 0.07 and 0.08). With 64-byte payloads it has 0.51 for 0.24, and with hosts that are 600 µs late 0.9995.
 
 ## What failed, and wrong guesses
 
 | tried | result |
 |---|---|
 | Six children, or four | Six have a fifth of their spans passed over: 0.37 on two cuts, for 0.40 with five. Four were no better than five on 17 sites |
+| The same on three cuts, as kept | Four, five and six children have 0.46, 0.52 and 0.43 |
+| No further poll for a child that has only repeats left | With 1% of frames damaged, two skids had 0.22 for 0.23. Slots had 0.19 on the first |
 | Never waiting for a long acknowledgement | It collides with the answer: 0.35 for 0.40 |
 | Relays that count on 1.2 frames a cycle, or on 0.9 | 0.33 for 0.40; and within the noise |
 | No rule for lateness in shedding | 0.40 for 0.42, and fewer loops |
@@ -69,9 +78,11 @@ A cycle has 330 ticks. Marrowind's commands take about 45 of them, and each exch
 They are about 0.7 full, since shedding at each relay keeps a margin that pooling should make needless. A level that the gateway sets from its own load is the next step.
 Acknowledging an answer in the next poll would add about 5% (worked out), and was not built.
 
+Polls on one of two radios were not tried. A late gateway's annexed cell avoids only the last turn of its neighbours' spans, on their first channel.
+
 ## Trials
 
-A model that had not written the code tried the manual's faults on a skid. With 14 relays beside a gateway dead, the share went from 0.50 to 0.66. With one gateway off and another paused it went from 0.67 to 0.83,
+A model that had not written the code tried faults on a skid. With 14 relays beside a gateway dead, the share went from 0.50 to 0.66. With one gateway off and another paused it went from 0.67 to 0.83,
 and with a power dip from 0.65 to 0.84. No promise broke. It found that a command's wait for an exchange was missing from the meter.
 
 **A cost: devices beside a polling gateway can be slower to return.** After a power cut of the six nearest, some flow was still short 12 s later in 5 of 51 runs of a small plant, and in 2 with slots.
