@@ -78,6 +78,7 @@ The flows themselves were left out by the mesh: 120 at 779c9f2a, 26 at d484781b 
 
 - Far sensors were offered a message every 20 or 100 s, after a watch of 15 s. A rate that is offered against load must now show five messages.
 - A different handful of flows falls in every run, so at cd675f0d all offers were withdrawn for taking 2,574 flows to 2,568. A large plant's offers now stand if the loss is within twice the root of the flows that changed. Loops and priority 0 have no such allowance.
+  Only a unit test has this rule. A run of it on Marrowind was stopped unfinished, and no offer for Marrowind has been played in `sim` by itself.
 
 ## The other commands
 
@@ -90,6 +91,6 @@ Single runs on a busy machine. "Ten" is `make_plant.py site --scale 10 --uneven-
 | `split` | | 18 | progress only. A quarter is Dijkstra's algorithm |
 | `credential`, `renew` (showing) | | 0.4, 1.2 | |
 | `report`, `links` of a record of `marrowind-1000` | | 3.9, 0.4 | `report` shows progress |
-| `sim` for 5 s, as one plant of 60 gateways | | 190 | not mended. Over a third is the controller asking each gateway's view of each valve's owner |
+| `sim` for 5 s, as one plant of 60 gateways | | 190 | not mended. Over a third is the controller asking each gateway's view of each valve's owner. Hash tables took that look-up only from 28% to 24%, and were not kept: it must ask less often |
 
 Commands that need a running plant were not timed.
