@@ -114,6 +114,8 @@ Marrowind with two radios, whose gateway dies 12 s into the alarm and is back af
 The first guess was the shedding, since most marks said `shed`. The cause was a patch: a report that told of noise was never taken for an echo, and a node whose noise has once changed tells it in every report.
 So the first relays were moved off the gateway as it returned, and lost their appointments for good. On ten paired runs of the small sites, forgetting gained 0.005, which is within chance.
 
+The first form of the rule took every report of a gateway for an echo, since a gateway has no way up. The story of a valve behind a wall then failed on 18 of 30 seeds, and now on none.
+
 On `any` 4, a returning gateway told of no load before it was ready. That started the standby plan which its load had held back, and the share was 0.12 to 0.35 for the next 10 s. Only a ready gateway's load now counts.
 That run was not repeated with the change.
 

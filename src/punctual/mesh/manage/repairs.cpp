@@ -66,7 +66,8 @@ void Repairs::on_report(Instant now, Address node, const DeviceReport& report, I
     const auto is_outage = [&](Address neighbour) {
         return std::ranges::binary_search(view_.lists.gateways, neighbour) && (is_recent || !view_.is_ready(neighbour));
     };
-    const bool is_in_a_dead_cell = view_.has_a_plan(node) && view_.way_in_force(now, node).empty();
+    const bool is_in_a_dead_cell =
+        !view_.is_ready(node) && view_.has_a_plan(node) && view_.way_in_force(now, node).empty();
     const auto follows_outage = [&](const LinkLoss& loss) {
         return loss.is_used && (is_recent || is_in_a_dead_cell || is_outage(loss.neighbour));
     };
