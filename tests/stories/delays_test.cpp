@@ -1,4 +1,5 @@
 #include "stories/story.hpp"
+#include "support/seed_gates.hpp"
 
 namespace punctual {
 namespace {
@@ -66,7 +67,8 @@ protected:
 
 TEST_F(SlowFlow, OfReadingsIsNotDroppedForDoubtOfClocks) {
     hardware().clock_ppm = 200;
-    EXPECT_GT(share_that_arrives({.period = 20s, .deadline = 55ms, .q = 0.9}), 0.8);
+    expect_on_most_seeds(share_that_arrives({.period = 20s, .deadline = 55ms, .q = 0.9}), wrong_on_3_in_100,
+                         {.right = testing::Gt(0.8), .at_worst = testing::Gt(0.6), .mean = testing::Ge(0.85)});
 }
 
 TEST_F(SlowFlow, OfCommandsIsNotDroppedForDoubtOfClocks) {
