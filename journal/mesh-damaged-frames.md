@@ -38,5 +38,16 @@ So on a narrow band, even a repeat in its link's own slot does harm. The plan co
 **Kept:** three deliveries, less one on a band of under eight channels, and less one for readings on a crowded way. Bands of five to seven channels were not measured.
 Two everywhere, and one for spare readings, failed the story of a relay that damages 15%: a marked flow could not prove itself, and commands fell to 0.929.
 
-**What is left.** The four-channel plants still lose about 40 points. A receiver names a gap only after the sender's next frame, and only its latest, whoever sends next.
+As kept, the twelve plants have a share of **72.3**, 84.6 on time, and 85.0 for priority 0. That run also had the day's other changes to the mesh. No promise broke.
+
+**What is left.** The busy plants on three or four channels have shares of 25 to 80. A tester, a model, tried `skid`, which is mostly commands on five channels:
+
+| radios a gateway, frames damaged | before | after |
+|---|---|---|
+| two, 5% | 5 | 29 |
+| two, 1% | | 74 |
+| one, 5% | 2 | 7 |
+| one, 1% | 19 | 22 |
+
+There the commands' repeats are the load, and without them no valve would keep q = 0.99. A receiver names a gap only after the sender's next frame, and only its latest, whoever sends next.
 Naming it at once, in that sender's own slot, with room left for it, would need no blind repeats. That was not built.

@@ -67,5 +67,13 @@ On 21 to 34 of the small plants. The standard errors are 0.4 to 1.5.
 | Readings that no bound fits go among those that need the slot (breaks the forwarding rule) | +1.8 | +1.5 |
 | With a fifth lost, links break after up to twelve failures, not six (14 runs) | +3.9 ± 2.1, and priority 0 -23 | +3.6 |
 
+On nine sites of `any` and `hall`, with alarms of 20 s. None was kept, since each would draw every gate's runs anew for little:
+
+| | share |
+|---|---|
+| A reading whose flow has a tiny budget goes first, and retries in a window | +0.4 ± 0.4 |
+| A reading gives way until its last turn that fits, with no cycle in hand | +0.1 ± 0.4 |
+| Hops fill 98%. That once cost the valve of `priority-inversion` its promise more often | +0.6 ± 0.2 |
+
 **What stands in the way.** Nothing sheds for a lack of air: a hop sheds only for its own room, and on one or two channels every hop has room while half of the tries collide.
 A node can't tell those from even loss by its own tries. Measuring the energy on the channel could.
