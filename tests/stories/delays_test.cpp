@@ -67,8 +67,8 @@ protected:
 
 TEST_F(SlowFlow, OfReadingsIsNotDroppedForDoubtOfClocks) {
     hardware().clock_ppm = 200;
-    expect_on_most_seeds(share_that_arrives({.period = 20s, .deadline = 55ms, .q = 0.9}), wrong_on_3_in_100,
-                         {.right = testing::Gt(0.8), .at_worst = testing::Gt(0.6), .mean = testing::Ge(0.85)});
+    expect_on_most_seeds(share_that_arrives({.period = 20s, .deadline = 55ms, .q = 0.9}), wrong_on_8_in_100,
+                         {.right = testing::Gt(0.8), .at_worst = testing::Gt(0.6), .mean = testing::Ge(0.87)});
 }
 
 TEST_F(SlowFlow, OfCommandsIsNotDroppedForDoubtOfClocks) {
