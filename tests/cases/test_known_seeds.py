@@ -107,10 +107,20 @@ class CrashOfALoadedRelay(OneSeed):
         self.crash = self.scenario(self.quiet.read_text() + event, "crash")
 
     def on_time_share(self, seed: int) -> float:
+        """A search of hundreds of seeds meets plans that lack room in calm, which say nothing of the crash."""
         share = float(self.simulate(self.plant, self.crash, seed)["on_time_share"])
-        if share <= 0.99:
-            self.assertGreater(self.simulate(self.plant, self.quiet, seed)["on_time_share"], 0.998, seed)
-        return share
+        if share > 0.99 or (calm := self.simulate(self.plant, self.quiet, seed)["on_time_share"]) > 0.998:
+            return share
+        self.assertNotIn(seed, first_seeds(100), f"only {calm} is on time without the crash")
+        self.assertGreater(calm, 0.8, seed)
+        return 1.0
+
+    def test_known_issue_the_first_plan_has_room_for_all(self) -> None:
+        """About one seed in 40 shows it."""
+        short = self.scenario("duration_s = 20\nscore = [14, 18]\n", "short")
+        expect_on_some_seeds(lambda seed: float(self.simulate(self.plant, short, seed)["on_time_share"]),
+                             Gate(13, most_wrong=14, more_per_wrong=13),
+                             right=above(0.998), at_worst=above(0.7), search_to=600)
 
     def test_known_issue_the_crash_is_repaired(self) -> None:
         expect_on_some_seeds(self.on_time_share, Gate(45, most_wrong=21, more_per_wrong=4),
