@@ -34,8 +34,7 @@ public:
 
     /// It adds to `barred` the moves after which some link on the way up has no room.
     Computed<Plan> run(bool appoints, BarredMoves& barred) {
-        const Seats seats = appoints ? seat_heirs(draft_, running_, former_bits_) : Seats();
-        const std::vector<RadioIndex> moved = mend_tree(draft_, running_, seats, barred);
+        const std::vector<RadioIndex> moved = mend_tree(draft_, running_, barred);
         for (const RadioIndex device : moved) former_bits_[device] = 0;
         std::vector<RadioIndex> devices = draft_.top_down();
         std::erase_if(devices, [&](RadioIndex radio) { return draft_.is_gateway(radio); });

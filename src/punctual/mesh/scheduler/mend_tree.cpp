@@ -13,13 +13,12 @@ constexpr float least_trusted_delivery = 0.65F;
 
 class TreeMender {
 public:
-    TreeMender(Draft& draft, const RunningPlan& running, const Seats& seats, const BarredMoves& barred)
-        : draft_(draft), running_(running), seats_(seats), barred_(barred), followers_(draft.model.size()) {
+    TreeMender(Draft& draft, const RunningPlan& running, const BarredMoves& barred)
+        : draft_(draft), running_(running), barred_(barred), followers_(draft.model.size()) {
         for (const RadioIndex device : draft.model.all()) {
             if (draft.is_gateway(device)) continue;
             const std::optional<RadioIndex> parent = running.parent(device);
-            const std::optional<RadioIndex> next = seat_of(device).parent;
-            (next && !is_lost(draft.model, device, *next) ? followers_[*next] : orphans_).push_back(device);
+            (parent && !is_lost(draft.model, device, *parent) ? followers_[*parent] : orphans_).push_back(device);
             // Until it has moved, nobody may take its place in the tables.
             if (parent) draft.radios[device].table.push_back(*parent);
             if (parent && !draft.is_gateway(*parent)) draft.radios[*parent].table.push_back(device);
@@ -41,11 +40,6 @@ public:
     }
 
 private:
-    [[nodiscard]] Seat seat_of(RadioIndex device) const {
-        const auto seat = seats_.find(device);
-        return seat != seats_.end() ? seat->second : Seat{running_.parent(device), device};
-    }
-
     /// With those of its followers that have not gone elsewhere.
     void attach(RadioIndex device, RadioIndex parent) {
         std::vector subtree{device};
@@ -57,13 +51,12 @@ private:
                 subtree.push_back(child);
             }
         }
-        for (const RadioIndex member : subtree) {
+        for (const RadioIndex member : subtree)
             may_be_dead(member) ? suspects_.push_back(member) : keep_appointments(member);
-            const std::optional<RadioIndex> former = running_.parent(member);
-            if (former == draft_.radios[member].way_up->to) continue;
-            moved_.push_back(member);
-            std::erase(draft_.radios[member].table, former);
-            if (former) std::erase(draft_.radios[*former].table, member);
+        if (const std::optional<RadioIndex> former = running_.parent(device); former != parent) {
+            moved_.push_back(device);
+            std::erase(draft_.radios[device].table, former);
+            if (former) std::erase(draft_.radios[*former].table, device);
         }
         std::erase_if(orphans_, [&](RadioIndex orphan) { return draft_.is_planned(orphan); });
     }
@@ -76,14 +69,10 @@ private:
 
     void keep_appointments(RadioIndex device) {
         DraftLink& link = *draft_.radios[device].way_up;
-        const Seat seat = seat_of(device);
-        if (seat.parent != link.to || !seat.times_of) return;
-        for (const Appointment& appointment : running_.part(*seat.times_of).links.front().appointments) {
-            DraftSlot slot = running_.slot(link, appointment);
-            // Another link needs channels and powers of its own.
-            if (seats_.contains(device)) slot.channels = {{slot.channels.front().channel}};
-            draft_.add_appointment(link, slot);
-        }
+        const Link* old = running_.find(link);
+        if (old == nullptr) return;
+        for (const Appointment& appointment : old->appointments)
+            draft_.add_appointment(link, running_.slot(link, appointment));
     }
 
     bool move_orphans(float most_failure, bool several = false) {
@@ -116,17 +105,16 @@ private:
 
     bool restore_an_orphan() {
         const auto orphan = std::ranges::find_if(orphans_, [&](RadioIndex device) {
-            const std::optional<RadioIndex> parent = seat_of(device).parent;
+            const std::optional<RadioIndex> parent = running_.parent(device);
             return parent && draft_.is_planned(*parent);
         });
         if (orphan == orphans_.end()) return false;
-        attach(*orphan, seat_of(*orphan).parent.value());
+        attach(*orphan, running_.parent(*orphan).value());
         return true;
     }
 
     Draft& draft_;
     const RunningPlan& running_;
-    const Seats& seats_;
     const BarredMoves& barred_;
     std::vector<std::vector<RadioIndex>> followers_;  ///< By node: its children whose links to it still work.
     std::vector<RadioIndex> orphans_;
@@ -136,9 +124,8 @@ private:
 
 }  // namespace
 
-std::vector<RadioIndex> mend_tree(Draft& draft, const RunningPlan& running, const Seats& seats,
-                                  const BarredMoves& barred) {
-    return TreeMender(draft, running, seats, barred).run();
+std::vector<RadioIndex> mend_tree(Draft& draft, const RunningPlan& running, const BarredMoves& barred) {
+    return TreeMender(draft, running, barred).run();
 }
 
 }  // namespace punctual::mesh::scheduler

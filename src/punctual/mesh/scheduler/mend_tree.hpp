@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "punctual/mesh/scheduler/mend_heirs.hpp"
+#include "punctual/mesh/scheduler/running_plan.hpp"
 
 namespace punctual::mesh::scheduler {
 
@@ -11,7 +11,6 @@ using BarredMoves = std::set<std::pair<RadioIndex, RadioIndex>>;
 
 /// Enters a running plan's tree and appointments in an empty draft. Newcomers get a parent, and a device whose link to
 /// its parent is lost takes its subtree to another. Returns those two kinds.
-std::vector<RadioIndex> mend_tree(Draft& draft, const RunningPlan& running, const Seats& seats,
-                                  const BarredMoves& barred);
+std::vector<RadioIndex> mend_tree(Draft& draft, const RunningPlan& running, const BarredMoves& barred);
 
 }  // namespace punctual::mesh::scheduler

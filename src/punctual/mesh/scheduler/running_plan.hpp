@@ -18,9 +18,9 @@ public:
     [[nodiscard]] DraftSlot slot(const DraftLink& link, const Appointment& appointment) const;
     [[nodiscard]] DraftSlot slot(const DraftLink& link, const FarWindow& window) const;
 
+private:
     [[nodiscard]] RadioIndex radio(RadioIndex node, std::uint8_t place) const;
 
-private:
     const LinkModel& model_;
     std::vector<const NodePlan*> parts_;
     NodePlan no_part_;
