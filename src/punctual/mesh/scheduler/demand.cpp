@@ -161,7 +161,9 @@ GatewayRoles roles_of(RadioIndex node, std::size_t radios, double readings, doub
         // What full slots leave over would only be cut into short ones.
         return full ? share - std::fmod(share, slot_share) : share;
     };
-    const double share = share_beside(tries_per_command * commands / static_cast<double>(radios));
+    // A lone radio that is full has no other time for retries.
+    const double tries = full && radios == 1 ? tries_per_command : 1;
+    const double share = share_beside(tries * commands / static_cast<double>(radios));
     // Polls take time too, and most of a relay's. They pay once gaps for commands would cost a lone radio a slot.
     if (radios == 1 && share < share_beside(0))
         return {.node = node,
