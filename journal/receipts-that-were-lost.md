@@ -28,6 +28,14 @@ One run of each whole alarm, in points. The two changes were not measured apart,
 
 Four of these sites were chosen for their missing receipts, so the gain on others will be less. More single receipts take more air, which may be what the lossy sites lost.
 
+## A bundle that came too late to explain a miss
+
+The gate on `priority-inversion` failed with 11 wrong seeds of 288, where it was set for 1 of 159. In one such run the valve was marked for its first miss in 470 commands.
+A miss counts as chance only if news from 0.9 s later arrives within 2 s of it, and the bundle with that news came 5 ms after that. So an admitted valve's commands now ask for prompt receipts until 2 s after a miss.
+
+Seeds with a mark were 2 of 72 before and 3 of 144 after, which is no proof of a gain. All three that are left had five misses or more, mostly within 3 s. In the runs that were traced, the first relay has only windows that pre-empt, some 17 ms apart, so a command that has lost its fit there is never sent.
+The gate bears a rate of 1 in 36, so it can still fail on another draw.
+
 ## Tried, and not kept
 
 | tried | result |

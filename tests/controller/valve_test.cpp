@@ -337,6 +337,20 @@ TEST_F(Valve, CommandsAreUrgentOnceTheBudgetLeftCannotWaitForBundledReceipts) {
     EXPECT_TRUE(urgent_after(3));
 }
 
+TEST_F(Valve, CommandsAreUrgentWhileAMissAwaitsLaterNews) {
+    const auto urgent_after = [&](int commands) {
+        repeat(commands, 250ms, [&](int) { command(primary); });
+        return gateways[0].commands.back().handling.urgent;
+    };
+    EXPECT_FALSE(urgent_after(200));
+    valve_alive = false;
+    urgent_after(1);
+    valve_alive = true;
+    EXPECT_TRUE(urgent_after(6));
+    EXPECT_FALSE(urgent_after(4));
+    EXPECT_THAT(primary.marks(valve), testing::IsEmpty());
+}
+
 TEST_F(Valve, AnOperatorCanTakeAValveAndGiveItBack) {
     Seat& other = add({valve});
     other.controller.take_over(valve);

@@ -137,7 +137,9 @@ bool ValveFlow::hand_over(Sent& sent) {
         // No trial begins while receipts that are held for a bundle leave a budget's worth of commands unanswered.
         const bool awaits_trial = !served && budget_left() >= reserve(budget()) && unanswered(budget_left()) != nullptr;
         const bool is_pressed = around().config.prompt_receipts || pace().last() * (budget_left() - 1) < urgent_budget;
-        const bool urgent = sent.urgent || awaits_trial || (served && is_pressed);
+        // A miss brings a mark unless later news comes in time to show that no hop warns. A bundle may come too late.
+        const bool owes_news = admission().admitted() && now < last_missed_issued_ + notice;
+        const bool urgent = sent.urgent || awaits_trial || owes_news || (served && is_pressed);
         const bool answers =
             sent.payload.size() == opening_bytes
                 ? issued < downlink_.lease().end()
