@@ -53,6 +53,21 @@ What is left is noise, by our estimate: 2 bytes of delay, 1.3 of the sample's ti
 The client bounds an export. Reading a whole segment takes the reading thread 1.9 ms, where it took 0.45. That first made the scan 37% slower, in one run, since the scanner rested after each segment and only then began the next read. The read now counts as rest.
 A slow flow is a little slower, because SQLite reads all of a pack's 100 pages for it, in 0.15 ms. Inlining the bit reader gained nothing that we could measure.
 
+### While readings come
+
+`gateway_load 3 62500 4` packs about six segments a second on each gateway. One build of 98324c6b's store ran in turn with packing and the small pages each switched off, three times, on an idle machine of 32 cores.
+
+| pages | packing | p99, ms | p99 with one killed, ms | µs a reading | bytes written a reading |
+|---|---|---|---|---|---|
+| 4 KiB | no | 3.3 to 4.2 | 4.7 to 7.2 | 42 to 43 | 1,280 |
+| 4 KiB | yes | 4.0 to 4.7 | 5.2 to 6.1 | 45 | 1,330 |
+| 1 KiB | no | 3.3 to 4.6 | 4.9 to 5.5 | 44 | 1,000 |
+| **1 KiB** | **yes** | 4.1 to 4.7 | 6.4 to 7.3 | 45 to 46 | 1,110 |
+
+So packing adds about 0.5 ms to the p99 at five times Marrowind's alarm, and 1.5 ms while only two disks are left, since each sync then counts.
+An earlier comparison with the commit before gave 8 to 18 ms against 3 to 11. Its machine waited 18 to 48 s for its host's processors in each packed run, and 0 to 141 s in the others, so we repeated it as above.
+In its calmer runs of `6 12400` the p99 was 3.6 and 3.9 ms packed, and 3.6 before.
+
 ## What it costs
 
 - A damaged page costs its disk a whole segment, where it cost a few batches. Peers send it again.
@@ -64,3 +79,5 @@ A slow flow is a little slower, because SQLite reads all of a pack's 100 pages f
 
 A model that had not written it upgraded a store of 1.2 million rows and killed the gateways 14 times. It then wiped one disk, zeroed blocks of another, and restored a backup taken meanwhile. The export and one flow's history stayed the same to the byte.
 It could not tell whether a kill had hit a pack. It pointed out that no test packed on a full disk, and one now does.
+
+The pack's tests also ran once under AddressSanitizer and UBSan, with 3,000 packs that were garbled and given right checksums. That found nothing.
