@@ -229,6 +229,18 @@ TEST(Overload, ARelayShedsTheLastRanksAtTheirSourcesAndTakesThemBack) {
     EXPECT_EQ(std::ranges::count_if(flows, is_shed), 0);
 }
 
+TEST(Overload, ARelayShedsNothingForReadingsThatHadRoomForEveryTry) {
+    Rig rig(4);
+    rig.start(chain().plan);
+    rig.schedule({.what = event::Loss{.drop = 0.15, .devices = {0}}});
+    std::vector<FlowSpec> flows;
+    for (std::uint16_t id = 0; id < 24; ++id) flows.push_back(sensor(250ms, 2, FlowId{id}));
+    std::size_t turn = 0;
+    rig.repeat(6ms, 20s, [&] { rig.send(1, flows[turn++ % flows.size()].id, {.deadline = 50ms, .priority = 2}); });
+    EXPECT_LT(rig.on_time(flows.front().id), 0.97) << "some are lost";
+    for (const FlowSpec& flow : flows) EXPECT_NE(assess(rig, 1, flow).verdict, Verdict::shed);
+}
+
 TEST(MergedTags, FitMoreInAFrameAndSpareTheOthersOfAForgery) {
     Rig rig(2);
     Sketch sketch(2);
