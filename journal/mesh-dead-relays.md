@@ -38,7 +38,11 @@ A patch also waited for 20 s if more than six nodes were lost, since that looked
 On eight further runs, the kept design changed the mean share by 0.000, and single runs by -0.023 to 0.037. Two of them lost 0.11 and 0.10 of their loops.
 The row was measured before the rule was limited to gateways that are full or in an alarm. Its parts were not measured one by one, except as the rows show.
 
-Heirs were the best guess, and the worst result. Few leaves hear both the parent and the children, and an heir's patch changes 23 to 43 parts. The commit `Let a leaf inherit a dead relay's appointments` has them, and the next reverts it.
+With that limit, and with other plans and so other trunks, `any` 4 had 0.933 and `any` 7 had 0.966. An unused layout, `any` 20, had 0.884, where d484781b had 0.976.
+Without any death, those builds of `any` 4 and 20 had 0.938 and 0.901, so the deaths cost at most 0.02. In 12 alarms with no fault on four such sites, the mean share was 0.012 under that of d484781b.
+The old pace of standby plans gave back 0.002 of that. The rest was not traced.
+
+Heirs were the best guess, and the worst result. Few leaves hear both the parent and the children, and an heir's patch changes 23 to 43 parts. Commit f57976d9 has them, and the next reverts it.
 
 ## The design
 
