@@ -35,3 +35,24 @@ All 202 were played once more, on a busy host. 189 did not show their bug, 3 sho
 |---|---|
 | `revoked-says-so-but-no-gateway-knows` | Its plant carries no readings, in three runs of three. It starts every gateway from a copy, and those now [serve nobody until `renew`](bugs/restored-gateways-serve-a-revoked-client.md). That cause comes from reading. `test_a_folder_that_run_has_left_behind_confirms_no_revocation` plays the bug |
 | `two-replaced-gateways-lose-silently` | Twice, its set-up waited in vain for GW-2 to hear a device itself, which was not traced. In a third run, the attempt that ended in time lost 138 readings with two disks, and history warned of it |
+
+## Again at 8840927f and ccb803dc
+
+Only 125 of the 208 were played, once each, on a busy host: 103 at 8840927f, and at ccb803dc, which has packed stores, 21 on storage and `quick-start-loses-routes`. 100 did not show their bug, 4 showed, and 21 could not be tried. None is a relapse.
+Not played: those on files, the mesh and the check from outside, and most of 0.3.0's on access, the operator and the record, with five on storage. The tests below were found by their names, and not run for this.
+
+| Script | Why | Does a test play it? |
+|---|---|---|
+| **Showed (4)** | | |
+| `K11a-over-rate-unheard`, `K11c-late-controller-window`, `page-splits-dead-repeater-into-alarms` | As above | As above |
+| `watchdog-put-off-by-change` | It fired after 16.60 s, against a limit of 15.85 s from before the default watchdog grew by 1 s | `Watchdog.IsNotPutOffByAChangeAfterTheLastCommand` |
+| **Not tried (21)** | | |
+| Seven that write by Modbus | `--allow-writes` now needs a word order. With `--high-word-first`, none showed | |
+| `send-take-over-strands-valve` | It looks for the valve's return after `send` has ended, and that now comes sooner. Counted from the start, none of 12 turns stranded it | `Handover.ToAnOperatorAndBack*` |
+| `mqtt-states-old-terms-of-valve` | Twice `apply` refused the shorter deadline, at least once for the valve's bound. It did not show in a third run | |
+| `apply-clock-relabels-history`, `last-value-takes-new-units`, `old-file-readings-get-new-units` | A flow's units can no longer change | `test_no_command_gives_a_flow_other_units`, and `Start.LeavesOutAValueInFormerUnits` for old rows |
+| `history-calls-old-faults-good` | Simulated sensors now keep within their limits, so it probably gets no fault | In part: `Start.JudgesAValueSoundByTheLimitsOfItsTime` |
+| `going-back-revives-revoked-device`, `upgrade-steps-leave-controllers-deaf`, `cut-off-gateway-stalls-history` | The host had no build of 904b622, and no `nft` | |
+| `full-disk-then-silent-loss`, `two-restored-gateways-obey-revoked-client`, `bad-disk-stops-gateway`, `wrong-clock-wipes-disk-at-restart`, `refill-takes-over-ten-seconds` | As above | As above |
+
+`make demo` passed at ccb803dc. The tutorial's commands, and `examples/python/pressure_loop.py`, worked from the unpacked package of 8840927f. The pages of `view` were not opened.
