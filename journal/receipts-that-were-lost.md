@@ -7,7 +7,7 @@ They went missing in runs of three or more, and one such run marks a valve at q 
 
 | cause | evidence | change |
 |---|---|---|
-| A bundle was too long for a relay's slots | Bundles of 39 and 58 bytes expired at the same few relays after up to 1.4 s, with no try and almost no queue. A plan sizes a slot only for its own subtree's messages, so they had probably come by an alternate | A bundle holds 27 bytes at most, which fits the small parcel that every slot has room for. Commands of 9 to 12 bytes are answered in twos, and longer ones singly. Plans no longer keep room for a bundle of three of those |
+| A bundle was too long for a relay's slots | Bundles of 39 and 58 bytes expired at the same few relays after up to 1.4 s, with no try and almost no queue. A plan sizes a slot only for its own subtree's messages, so they had probably come by an alternate | A bundle holds 27 bytes at most, which fits the small parcel that every slot has room for. Commands of 9 to 12 bytes are answered in twos, and longer ones singly. |
 | A repeated bundle can equal the lost one to the bit, so the relays that had seen it dropped it as a copy | Read from the code, and not traced. On `any` 107, all four runs of missing receipts were exactly one bundle | A repeat is `urgent`, and relays tell the two apart by that |
 
 ## What it gains
@@ -27,6 +27,9 @@ One run of each whole alarm, in points. The two changes were not measured apart,
 | **mean difference** | **-0.7 ± 1.1** | **+1.0 ± 1.6** | **+14 ± 6** |
 
 Four of these sites were chosen for their missing receipts, so the gain on others will be less. More single receipts take more air, which may be what the lossy sites lost.
+
+Those runs also had slots sized for the shorter bundles. That marked a valve with commands of 32 bytes at 50 ms, in a quiet line of four, on 16 of 1,000 seeds, against none before.
+With room for three receipts again it is none of 1,000. The table was not measured again.
 
 ## A bundle that came too late to explain a miss
 

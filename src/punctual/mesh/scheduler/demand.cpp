@@ -86,8 +86,8 @@ Load load_of(const FlowSpec& flow, Headroom headroom, const SlotSizes& sizes) {
 Needs upward_needs(const FlowSpec& flow, const SlotSizes& sizes) {
     if (flow.direction == Direction::up)
         return {flow.deadline, largest_bits(Kind::reading, flow.payload_bytes), load_of(flow, {}, sizes).bits};
-    return {longest_receipt_hold,
-            largest_bits(Kind::receipt, receipt_bytes(flow, most_bundled_of(flow.payload_bytes)))};
+    // Long receipts go singly, and a slot with room for several lets them catch up after a loss.
+    return {longest_receipt_hold, largest_bits(Kind::receipt, receipt_bytes(flow, most_bundled))};
 }
 
 /// The flows whose devices the model has.
