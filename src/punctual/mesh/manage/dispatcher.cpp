@@ -20,7 +20,7 @@ constexpr int reports_quiet = 20;
 /// In cycles: the longest wait for a cold start's reports after the last has set out.
 constexpr int reports_journey = 150;
 /// Of one radio's time. While no gateway has this load, whole plans arrive quickly and harm no flow.
-constexpr std::size_t least_percent_to_annex = 25;
+constexpr std::size_t least_percent_to_annex = 33;
 /// The plant is divided anew once one device in so many has joined a region since the last time.
 constexpr std::size_t devices_for_a_latecomer = 5;
 constexpr Duration rest_after_unsound_plan = 2s;
