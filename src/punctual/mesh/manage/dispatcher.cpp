@@ -173,6 +173,13 @@ bool Dispatcher::begin_jobs(Instant now) {
     const std::vector<Repairs::Need> needs = repairs_.take_needs(now, !view_.is_changing());
     const auto is_some = [](const Repairs::Need& need) { return need.step.patch || need.step.whole_plan; };
     if (!rekeys && !lists_changed_ && std::ranges::none_of(needs, is_some)) return false;
+    // An annexed cell's borders do not let a region be planned blind to the others.
+    const auto is_whole = [](const Repairs::Need& need) { return need.step.whole_plan; };
+    const Layout& layout = view_.deployment.layout();
+    if (may_replace && has_annexed_cell(layout) && std::ranges::any_of(needs, is_whole)) {
+        redraw(now, layout.regions, {gateways_to_plan(), view_.lists.devices}, std::nullopt);
+        return true;
+    }
     std::vector<Job> jobs = find_jobs(needs, may_replace);
     if (!rekeys && std::ranges::all_of(jobs, [](const Job& job) { return job.work == Work::none; })) return false;
     send_orders(now, begin_round(now), std::move(jobs));
