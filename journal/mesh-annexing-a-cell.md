@@ -88,3 +88,9 @@ In one run of 7 minutes in an alarm, 0.98 were promised with the annexed cell. T
 - **The cell's delivery still takes 6 to 16 s, and 20 to 30 s on `yard` and `works`.** Pieces wait for up to 2 s at a busy relay before they contend. Lending an appointment to a piece would end that. Not built.
 - **No standby plans for 90 s.** The annexed devices could go back to their old parts, whose slots are still there, for the price of a notice. Not built.
 - **Loops.** On `skid` 2 with a whole plan, 18 of 30 were marked before the gateway even had power. No faster change saves those.
+
+## The pilot annexed too
+
+`late-gateway` fell under 0.995 on about one seed in 20, minutes after the gateway had come. The pilot's busier gateway has 23 to 28% of a radio's load then, and the limit for annexing was 25%.
+Changed links later earned its cell of 16 devices a whole plan, which was made blind to the other regions, and their links broke. Such a need now divides the plant anew, which alone mended both traced seeds.
+The limit is now 33%, so the pilot gets whole plans as before. At d484781b, 1 seed of 36 fell short, at 0.987.
