@@ -126,3 +126,9 @@ The first allowed a promised miss up to 12 s after the fault, and now allows non
 The second allowed 15 s on one seed, and now 3 s on each of four. Its gate allows no wrong seed, so it needs no floor.
 
 The same model tried a late gateway's annexing with a second death, a blackout and a power dip, in six runs. No promise broke. With another gateway's death, the share was 0.03 to 0.05 lower than without annexing.
+
+## The notice to go back
+
+A notice's lead grew with the depth of the plan to come. But the notice to leave a standby plan comes down that plan's ways, which on the pilot have up to eight hops in place of four.
+With one gateway frozen for 5 s just after another had blinked, 3 of 700 seeds had under 0.99 on time afterwards, against none of 700 at d484781b. In each, some devices heard the notice seconds late. Which change had made that likelier was not found.
+The lead now goes by the longer of the two ways, and none of the same 700 seeds is wrong. So few cases are weak evidence of the gain.

@@ -151,6 +151,8 @@ Changeover::Progress Changeover::progress_of(Instant now, const Change& change) 
             ++progress.holders;
             progress.carried += std::ranges::count(region.members.gateways, way.back(), &PlannedGateway::address);
             progress.depth = std::max(progress.depth, way.size());
+            // The notice to go back comes down the standby plan's ways, which are much the longer.
+            if (goes_back) progress.depth = std::max(progress.depth, view_.way_in_force(now, device).size());
         }
     }
     return progress;
