@@ -20,6 +20,19 @@ A calmer gateway still sends its first reading at once, since nothing would come
 
 So the typical reading pays 0.7 ms, and the slowest 1% pay 0.3 ms.
 
+## As it stands
+
+With [packed segments](packed-segments.md) and checkpoints at 1,000 pages, 6d56762f against dbc05cda, measured in the same way:
+
+| | µs a reading | bytes written | p99, ms | p99, one killed |
+|---|---|---|---|---|
+| `6 12400`, before | 183 to 202 | 6,100 to 6,220 | 3.4 to 3.6 | 3.4 to 3.8 |
+| now | 143 to 157 | 3,200 to 3,230 | 3.5 to 3.9 | 3.6 to 3.9 |
+| `3 62500`, before | 44 to 45 | 1,420 to 1,480 | 3.0 to 3.7 | 4.5 to 5.7 |
+| now | 45 to 47 | 1,110 to 1,140 | 4.2 to 5.2 | 7.2 to 8.0 |
+
+So at ten times Marrowind's rate for each gateway, the slowest readings are worse off, by 1.4 ms and by 3 ms with one killed.
+
 ## What lost
 
 - **Batches of up to 128 readings, with a checkpoint every 4,000 small pages.** At `3 62500` that cost 32 µs in place of 45, but p99 rose from 3.2 to 5.7 ms, and from 5 to 11.7 ms with one killed.
