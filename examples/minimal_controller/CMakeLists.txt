@@ -3,7 +3,7 @@ cmake_minimum_required(VERSION 3.25)
 project(MinimalController LANGUAGES CXX)
 
 if(PROJECT_IS_TOP_LEVEL)
-    find_package(Punctual 0.1 REQUIRED)
+    find_package(Punctual 0.4 REQUIRED)
 endif()
 add_executable(minimal_controller main.cpp)
 target_link_libraries(minimal_controller PRIVATE Punctual::client)

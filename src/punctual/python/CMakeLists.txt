@@ -15,6 +15,7 @@ target_link_options(python_module PRIVATE LINKER:--exclude-libs,ALL)
 set_target_properties(python_module PROPERTIES OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY ${package})
 # Bindings only pass calls on, and compile far sooner so.
 set_source_files_properties(device.cpp module.cpp records.cpp PROPERTIES COMPILE_OPTIONS -O1)
+set_source_files_properties(module.cpp PROPERTIES COMPILE_DEFINITIONS PUNCTUAL_VERSION="${PROJECT_VERSION}")
 
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.py *.pyi *.typed)
 foreach(source IN LISTS sources)

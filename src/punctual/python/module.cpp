@@ -305,6 +305,7 @@ void translate(std::exception_ptr thrown) {
 PYBIND11_MODULE(_native, module) {
     py::register_local_exception_translator(translate);
     Py_AtExit(close_sessions);
+    module.attr("__version__") = PUNCTUAL_VERSION;
     bind_reading(module);
     bind_device(module);
     py::enum_<RowKind>(module, "RowKind")

@@ -7,7 +7,7 @@
 
 Durations are in seconds, and times are datetimes with a time zone.
 """
-from ._native import Reading
+from ._native import Reading, __version__
 from .complex import ComplexClient, connect_complex
 from .device import Device
 from .plant import Event, IncompleteHistory, Plant, Role, connect
@@ -19,5 +19,5 @@ __all__ = [
     "ChargeChange", "Command", "CommandError", "ComplexClient", "ConfirmedCommand", "Device", "Event", "FailSafe",
     "Flow", "FlowState", "FlowStatus", "GatewayStatus", "IncompleteHistory", "NotSent", "Outcome", "Output", "Plant",
     "PlantChange", "Quality", "Reading", "Role", "StoredCommand", "StoredStatus", "StoredValue", "Unconfirmed", "Valve",
-    "Variable", "connect", "connect_complex",
+    "Variable", "__version__", "connect", "connect_complex",
 ]

@@ -4,6 +4,8 @@ from typing import Any, ClassVar
 
 from .records import Flow, FlowState, FlowStatus, GatewayStatus, Outcome, Output, Quality
 
+__version__: str
+
 class Reading:
     """One message of a sensor. `age`, `on_time` and `quality` are true of the moment at which they are read."""
     @property
