@@ -4,14 +4,14 @@ import statistics
 from collections import Counter
 from pathlib import Path
 
+from grid_plant import GRID, STEP_M
 from known_issue import below
 from program import ProgramTest
 from seed_gates import FIRST_SEED, Gate, expect_on_most_seeds, first_seeds
 
-STEP_M = 3.6  # With this path loss, one step is a good link and two are none.
 RELAYS = 4
 SENSORS = 14
-PLANT = 'name = "chain"\n[radio]\npath_loss_exponent = 8\nshadowing_db = 0\nchannel_spread_db = 1\n'
+PLANT = 'name = "chain"\n' + GRID
 
 
 class Chain(ProgramTest):

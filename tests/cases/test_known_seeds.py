@@ -4,14 +4,13 @@ from pathlib import Path
 from statistics import fmean
 from typing import Any
 
+from grid_plant import GRID, STEP_M
 from known_issue import above, at_least, equal_to, expect_known_issue
 from lesser_flows import COLUMNS, DEAD_VALVES, LESSER_Q, Plant, flow, own_share
 from program import ProgramTest
 from seed_gates import Gate, expect_on_most_seeds, expect_on_some_seeds, first_seeds, play_all
 
 PRIORITY_INVERSION = Path(__file__).resolve().parent / "priority-inversion"
-STEP_M = 3.6  # With this path loss, one step is a good link and two are none.
-GRID = "[radio]\npath_loss_exponent = 8\nshadowing_db = 0\nchannel_spread_db = 1\n"
 GATEWAYS = ["GW-1,gateway,0,0", "GW-2,gateway,0,0.1"]
 
 

@@ -72,6 +72,21 @@ TEST_F(LateStates, KnownIssueAResultIsLateIfTheHostWakesTheControllerLate) {
     expect_known_issue(to_ms(now - due), {.right = Le(0), .at_worst = Le(52)});
 }
 
+TEST_F(LateStates, LimitAFlowStaysMarkedWhileTheHostKeepsStallingItsController) {
+    Seat& seat = add({pressure});
+    admit(seat, pressure);
+    const auto stall_for_a_third_of_each_second = [&](int step) {
+        seat.running = step % 20 >= 7;
+        sample(pressure);
+    };
+    ASSERT_LT(time_to_change(seat, pressure, 50ms, stall_for_a_third_of_each_second), 1min);
+    const Duration marked_for = time_to_change(seat, pressure, 50ms, stall_for_a_third_of_each_second);
+    seat.running = true;
+    repeat(2000, 50ms, [&](int) { sample(pressure); });
+    EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+    expect_known_issue(to_seconds(marked_for), {.right = testing::Lt(60), .at_worst = Eq(60)});
+}
+
 TEST_F(LateStates, NineCrashesOfItsControllerDoNotKeepAnIdleValveOut) {
     spec_of(valve).period = spec_of(valve).min_period = 10s;
     Seat* seat = &add({valve});

@@ -1,10 +1,12 @@
-"""The docs' links lead somewhere, and the installed pages cite only what is installed."""
+"""What the docs cite exists: pages, headings, installed files and the tests of known issues."""
 import os
 import re
 import sys
 from pathlib import Path
 
 from program import SOURCE, ProgramTest
+
+EXPECTED_FAILURE = r"\b(?:(?:KnownIssue|Limit)[A-Z]|test_known_issue_)\w+"
 
 
 def anchors(page: Path) -> set[str]:
@@ -40,3 +42,13 @@ class Manual(ProgramTest):
                           for cited in re.findall(pattern, page.read_text()) if not (root / cited).exists()], [])
         self.call(sys.executable, shared / "tools/make_plant.py", "line", "line")
         self.punctual("check", "line")
+
+
+class KnownIssues(ProgramTest):
+    def setUp(self) -> None:
+        self.page = (SOURCE / "docs/known-issues.md").read_text()
+
+    def test_the_page_names_every_expected_failure_and_no_other(self) -> None:
+        tests = {name for pattern in ("tests/**/*.cpp", "tests/**/*.py") for file in SOURCE.glob(pattern)
+                 for name in re.findall(rf"(?:^TEST\w*\(\w+,\s*|def )({EXPECTED_FAILURE})", file.read_text(), re.M)}
+        self.assertEqual(set(re.findall(EXPECTED_FAILURE, self.page)), tests)

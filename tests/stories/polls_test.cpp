@@ -45,5 +45,13 @@ TEST_F(PollingGateways, RecoverFromAPowerCutOfOneAndThenOfItsNearestDevices) {
     expect_on_most_seeds(mean, wrong_on_8_in_100, {.right = testing::Ge(0.95), .at_worst = testing::Ge(0.5)});
 }
 
+TEST_F(PollingGateways, KnownIssueTheirNeighboursCanTakeOverTwelveSecondsToReturn) {
+    happens(20s, 3s, event::PowerOff{{2, 3, 4, 5, 6, 7}});
+    begin(41s);
+    end();
+    expect_on_some_seeds(least_arrived(flows, 35s, 38s), wrong_on_8_in_100,
+                         {.right = testing::Ge(0.9), .at_worst = testing::Ge(0)}, 200);
+}
+
 }  // namespace
 }  // namespace punctual
