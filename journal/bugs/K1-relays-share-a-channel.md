@@ -1,5 +1,7 @@
 # Busy relays that share a channel collapse together (open)
 
+**Since** this was written, that mesh [has been deleted](../deleting-the-old-mesh.md). The planned one still loses share in the same test.
+
 Found by the herding figure. A model that traced it saw the collapses where two busy relays listen on one channel, which each picks before there is any traffic.
 
 **Tried,** by a model: a relay that takes over 25 frames a second from light leaves moves, if a neighbour as near to a gateway and with a lower address shares its channel. It takes one that no such neighbour uses, once in 20 s at most.

@@ -1,5 +1,7 @@
 # K12a: a message is handed over late when its frames are held up on the air
 
+**Closed.** The mesh of this page [has been deleted](../deleting-the-old-mesh.md), and its successor [has its own rule](../mesh-deadlines-across-a-hop.md). A pause just before the callback is [a limit of the fault model](../../docs/promises.md#the-fault-model). The rest of this page is from before that.
+
 Found by a story, and measured by a model that reviewed the code. With each frame held for 9 ms on each of eight hops, a reading with D = 80 ms was handed over at 145 ms.
 
 **Cause.** A frame carried its sender's nearest guess of the receiver's clock. One stamp can't tell a delay from an error in that guess, so the first 12 ms of lateness were free at every hop.

@@ -1,5 +1,7 @@
 # Stopping `apply` in its second watch left an unproven change in force
 
+**Since** this was written, a killed `apply` [puts the old row back](killed-trial-leaves-its-row.md), unless its machine dies too.
+
 Known from the manual, and listed by a model.
 
 **Cause.** The signal ended the process.

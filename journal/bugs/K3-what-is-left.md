@@ -1,5 +1,7 @@
 # What still keeps flows out in the swarm
 
+**Closed.** This was a fault of the mesh that [has been deleted](../deleting-the-old-mesh.md). The rest of this page is from before that.
+
 Found by the swarm, and read by a model. At 13f6a55, 13 of seeds 41 to 700 failed, one in 50. None broke a rule of safety.
 
 | cause | seeds | state |

@@ -1,4 +1,6 @@
-# Loss that no hop sees: a fixed window does not help (open)
+# Loss that no hop sees: a fixed window does not help
+
+**Closed.** A fast flow is now marked in time, as `TheOnlyRelayLosesThirtyInAHundredUnseen.AndItsFlowIsMarkedWithinTwoSecondsNineteenTimesInTwenty` shows. A slow one is [a limit of the fault model](../../docs/promises.md#the-fault-model). The rest of this page is from before that.
 
 The story of a relay that loses 30% unseen failed on 42 seeds of 100, once `PUNCTUAL_STORY_SEED` also drew a story's own faults.
 

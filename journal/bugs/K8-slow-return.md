@@ -1,4 +1,6 @@
-# A sound flow stays marked for over a minute after several outages (partly open)
+# A sound flow stays marked for over a minute after several outages
+
+**Closed.** What is left is [a limit of the fault model](../../docs/promises.md#the-fault-model).
 
 Found by the outside check, and shown again by the record's tester, a model: three or four freezes of 3 s, 20 s of calm and one more. The flow returned 88 to 97 s later, where the promise is 60 s.
 

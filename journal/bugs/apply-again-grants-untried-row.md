@@ -1,5 +1,7 @@
 # Run again, `apply` granted a row that it had left on trial
 
+**Since** this was written, a killed `apply` [puts the old row back](killed-trial-leaves-its-row.md), unless its machine dies too.
+
 Found by the operator's tester, a model.
 
 **How it showed.** The gateways went away in the second watch. The next `apply` saw no difference and exited with 0, with the sensor dead. The same followed a killed `apply`.

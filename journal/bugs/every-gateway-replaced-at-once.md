@@ -1,4 +1,6 @@
-# With every gateway replaced at once, an empty history was called whole (partly open)
+# With every gateway replaced at once, an empty history was called whole
+
+**Fixed** by [store ids](../store-ids.md), with the test `EveryGateway.OnANewMachineIsReportedThoughTheControllerHasRestartedToo`. With no client's folder left either, it is [a limit of the fault model](../../docs/promises.md#the-fault-model). The rest of this page is from before that.
 
 **Found by** the developers, models, as a known issue of [the design](../trusting-a-disk.md).
 

@@ -1,5 +1,7 @@
 # Heavy flows beside a valve of priority 2
 
+**Closed.** On the planned mesh, `test_many_sensors_on_trial_at_the_same_priority` passes too. The rest of this page is from before that.
+
 Found by a model, on the drawn plants of `cases.test_lesser_flows` and on variants of those that failed.
 
 **Readings of priority 3.** One sensor of 64 bytes every 20 ms took the valve under 0.99 on 6 seeds of 20, and to 0.02 on one.

@@ -6,4 +6,4 @@
 **Cause:** not traced. The controller's own timer was late in the cases that were read.
 **Fix:** none yet.
 **Cost:** None.
-**Test:** `LateStates.KnownIssueAResultIsLateIfTheHostWakesTheControllerLate` shows the late result. Nothing shows the flows that stayed out.
+**Test:** `LateStates.KnownIssueAResultIsLateIfTheHostWakesTheControllerLate` shows the late result. `LateStates.LimitAFlowStaysMarkedWhileTheHostKeepsStallingItsController` shows that stalls alone keep a flow out, and that it returns once they end. That this is what kept those three out is a guess.

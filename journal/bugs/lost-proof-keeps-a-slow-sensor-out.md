@@ -1,5 +1,7 @@
 # A lost proof kept a slow sensor out
 
+**Closed.** A sensor's [readings now prove its path](../path-proofs.md), whatever the plan says of it. The rest of this page is from before that.
+
 **Found** by the swarm, in seed 5990. A sensor with <60 ms, 0.95> was back on its calm run's path, and stayed marked `path_too_slow`.
 
 **Cause.** There are two parts.

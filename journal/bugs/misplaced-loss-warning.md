@@ -1,4 +1,6 @@
-# With wrong clocks, the warning of a loss was misplaced (partly open)
+# With wrong clocks, the warning of a loss was misplaced
+
+**Closed.** What is left is [a limit of the fault model](../../docs/promises.md#the-fault-model).
 
 **Found by** the developers, models, as a known issue.
 

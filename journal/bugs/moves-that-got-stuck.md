@@ -1,5 +1,7 @@
 # Moves of appointments got stuck in a loaded chain
 
+**Closed.** This was a fault of the mesh that [has been deleted](../deleting-the-old-mesh.md). The rest of this page is from before that.
+
 Found by `backbone.test_chain` (0.9772 after the crash of R3b, against 0.99), and traced by a model from each relay's bookings.
 
 **Cause.** After a crash, the relays that are left have five of their six slots taken. One then moved a heavy child, only to shorten a wait.

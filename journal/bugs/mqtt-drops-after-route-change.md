@@ -1,5 +1,7 @@
 # A longer route made the MQTT bridge drop messages for good
 
+**Fixed,** and its cost too: see `Probes.OnARouteThatHasBecomeAboutAQuarterSecondLongerDoSoToo`. The rest of this page is from before that.
+
 Found by the files' tester, a model.
 
 **How it showed.** Once the round trip had risen by 0.4 s, four readings of five were dropped.

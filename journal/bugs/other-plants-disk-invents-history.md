@@ -1,5 +1,7 @@
 # Another plant's disk invented history
 
+**Closed.** What is left is a limit, which `DiskOwners.LimitCannotRefuseAnotherPlantsReleasedStoreWithoutAPeer` shows. The rest of this page is from before that.
+
 **Found by** the storage tester, a model. A gateway got a disk from a test bench. Within seconds all three gateways had 684 readings that
 no device had sent, and the bench's lists had replaced the plant's.
 

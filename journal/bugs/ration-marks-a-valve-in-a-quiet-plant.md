@@ -1,5 +1,7 @@
 # The ration got a valve of priority 3 marked in a quiet plant
 
+**Closed.** This was a fault of the mesh that [has been deleted](../deleting-the-old-mesh.md). The rest of this page is from before that.
+
 Found by the links' tester, a model.
 
 **How it showed.** Nine devices send 127 messages a second, with no fault. A valve of priority 3 behind a relay, with 32 bytes every 50 ms, was marked on most seeds, and on 1 of 20 before the ration. Its reason named interference.

@@ -18,7 +18,7 @@ Found by the fixer of priorities, a model, in the swarm (`history_order`). The f
 **That cost is now gone.** Such a row says by how much its date may differ from a copy's: by each step of the last 5 s, at its gateway or at a peer. After a start, the step may be the whole time since the disk's last reading. Rows are one only if their dates agree under one of those shifts. That adds about 10 bytes a shift to the rows of those 5 s.
 Two equal readings with one serial still merge if their dates are apart by just such a shift. Nothing on the air tells those from one reading that was heard twice. Tests: `UsedSerials.*`.
 
-## The rest, looked at again (open)
+## The rest, looked at again (a limit)
 
 A gateway that heard the old reading, and has not restarted, refuses the new one: see `SerialWindow::can_be_from`. The known issue's test enters behind that check.
 So on the real programs it takes another gateway or a restart, and a fix within one gateway's life would pass the test and mend nothing. This is from reading. These designs are on paper, and none was built:

@@ -1,5 +1,7 @@
 # Gateways that were all restored obeyed a revoked client
 
+**Fixed** wholly since, with the test `test_gateways_that_are_all_restored_serve_no_revoked_client_even_after_a_restart`. The rest of this page is from before that.
+
 Found by the tester of disks, a model.
 
 **How it showed.** Its command was confirmed even after `apply` and `provision`.

@@ -1,4 +1,6 @@
-# `send` never moved a valve whose sync took half its deadline (partly open)
+# `send` never moved a valve whose sync took half its deadline
+
+**Fixed** [by an opening](lone-command-lost-on-a-slow-flash.md), with the test `Commands.TheOnlyCommandOfANewControllerIsObeyedOnASlowFlashAfterAnOpening`. The rest of this page is from before that.
 
 Found by a tester of the fence's fixes, a model.
 

@@ -1,5 +1,7 @@
 # When a split healed, a valve obeyed an earlier controller after a later one
 
+**Fixed** wholly since [the valve orders its controllers](../fencing.md#the-valve-alone-puts-controllers-in-order), with the test `CrossedTakeovers.NorIfTheValveCrossesTheStandingSplitUnheard`. The rest of this page is from before that.
+
 - **Found by** the tester of the record, a model.
 - **How it showed.** A standby beside two gateways of five took a valve that it could not reach. Four seconds later the primary restarted beside the other three, took the valve and moved it. As the split healed, the valve went over to the standby in 3 of 6 turns, with no new `on_charge`.
 - **Cause.** Both began the same round, so the random bits of their terms decided. A term orders only takeovers that know of each other.
