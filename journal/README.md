@@ -35,7 +35,7 @@ To see why the system has its shape, read these five first: [a schedule instead 
 
 ## The radio model and the tools
 
-- **The radio:** [receive windows and RSSI](receive-windows.md); [repeating windows](repeating-windows.md); [links from a trace](measured-links.md); [two kinds of k7 row](k7-traces.md)
+- **The radio:** [receive windows and RSSI](receive-windows.md); [repeating windows](repeating-windows.md); [the messages between host and radio](radio-protocol.md); [links from a trace](measured-links.md); [two kinds of k7 row](k7-traces.md)
 - **The simulator:** [clock, disks and memory](simulator.md); [a fast air](air-speed.md); [its speed, and the wait for `plan`](simulator-speed.md); [areas in one air, and where to split](one-air.md); [the closing report](closing-report.md)
 - **A complex:** [joining its areas](joining-areas.md); [its benchmark in real processes](complex-benchmark.md), and [on real machines](complex-on-real-machines.md)
 - **For users:** [reading their files](reading-users-files.md); [`plan`](planning.md); [the page](page.md); [what the page may claim](page-keeps-to-what-it-knows.md); [Modbus and MQTT](bridges.md); [Modbus maps](modbus-maps.md); [the bridges' defaults](bridge-defaults.md); [OPC UA](opc-ua.md); [Sparkplug B](sparkplug.md); [a quick `send`](quick-send.md); [showing links](showing-links.md); [notices](notices.md); [offering a rate](rate-offers.md); [typed instruments](instruments.md); [the rest of a record](record-format.md)
