@@ -6,7 +6,7 @@ A tester who is a model, and wrote none of that code, repeated [the last check](
 
 | source | promise | tried by |
 |---|---|---|
-| the brief | Of any 2,000 messages of an admitted flow, q are on time | `window`, in both checks |
+| the requirements | Of any 2,000 messages of an admitted flow, q are on time | `window`, in both checks |
 | | Nothing is handed over late, twice, altered or out of order | the rules of those names |
 | | A flow without a path is refused, or marked within 2 s | `silent`, `unnoticed`, `undecided` |
 | | What is acknowledged is on two disks, and outlives a crash | `unreplicated`, `lost`. A kill drops no unsynced write, so syncs were not tried |

@@ -50,7 +50,7 @@ The promised share was 0.957, 0.966 for valves, and 13 of 16 loops held. Five se
 [outside-check-rules.md](outside-check-rules.md) gives each promise's rule. These have none in either check:
 
 - **Syncs.** A kill drops no unsynced write. Nor were two disks lost together, or clocks stepped.
-- **The brief's size:** 2,400 sensors, 180 valves and six gateways, or 300 nodes that favour one parent. Both checks use the pilot, and the largest run had 994 flows and one fault.
+- **The main job's size:** 2,400 sensors, 180 valves and six gateways, or 300 nodes that favour one parent. Both checks use the pilot, and the largest run had 994 flows and one fault.
 - That a quarter's loss is marked within 2 s, 19 times in 20; the lengths of trials; the stated bound's accuracy; a cause, other than an outage's.
 - Forwarding only where the bound fits, priorities in an overload, and the figures in the README.
 - Retention, upgrades, renewing keys, adding gateways, changing channels, attacks on the air, typed values, Python, `plan` and the page.

@@ -49,7 +49,7 @@ The last row showed that a tighter bound was worth more than any rule for waitin
 A trace of lossy `skid` showed 4,880 commands lost of 81,000. Over a third had had no try at their gateway, whose one radio for commands was busy for about 85% of the time.
 On a clean `skid`, one valve lost 40% in that way: its link lost every window to fuller frames, and then its commands no longer fitted and went last. Others were sent with 3 ms left for two hops.
 
-PROMISES.md lets such a command have any room that no promised one needs for its own bound. So now:
+The forwarding rule lets such a command have any room that no promised one needs for its own bound. So now:
 
 - One that has time for 1.5 slots a hop competes by Smith's rule, as if its slack had just run out. If a link with fitting commands would then have no window in which they fit, the windows are shared in the old order.
 - One that would be late even with no wait and no failure is not sent.

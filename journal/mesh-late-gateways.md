@@ -54,7 +54,7 @@ It still has 0.735 and 0.911. The gateway's cell is back 6 s after its power, an
 
 ## On a draw that nothing was tuned on
 
-Draw 23, the `upset` rows of three plants, one run each. From c12b1956 to main of 07:30, so every helper's changes are in it.
+Draw 23, the `upset` rows of three plants, one run each. From c12b1956 to a later build, so other changes to the mesh are in it too.
 
 | Promised share | late gateway | power dip |
 |---|---|---|

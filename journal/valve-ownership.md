@@ -56,7 +56,7 @@ Of the swarm's seeds 1 to 300, none broke a promise, `unfenced` or `shared_windo
 ## Wires that are cut for good
 
 An untraced lead said that a valve got nothing for up to 13 s with some wires cut. `Splits.AValveIsSoonCommandedWhicheverWiresAreCutIfAControllerKeepsAMajority` cuts the links of two controllers to three gateways in all 47 ways that leave one a majority.
-Three cases took 2.3 to 2.5 s: the holder kept one gateway, which had no way to the valve, and the standby waited 2 s for it to learn of one. It no longer waits if a majority has lost the holder, and every case is under 1.5 s. The lead's own cases were not kept, so this may not be their cause.
+Three cases took 2.3 to 2.5 s: the holder kept one gateway, which had no way to the valve, and the standby waited 2 s for it to learn of one. It no longer waits if a majority has lost the holder, and every case is under 1.5 s. The cases that first showed it were not kept, so this may not be their cause.
 
 ## While a gateway is away
 

@@ -1,6 +1,6 @@
 # The promises that 0.3.0 had weakened
 
-**Problem.** A reader, a model, listed every promise of 0.3.0 and found 25 that were weaker than in 0.2.0 or the brief, or that contradicted another. Each is restored, kept for safety, or an open bug.
+**Problem.** A reader, a model, listed every promise of 0.3.0 and found 25 that were weaker than in 0.2.0 or the requirements, or that contradicted another. Each is restored, kept for safety, or an open bug.
 Only safety excuses a weaker promise: the rest stay in the README's known issues until they are fixed.
 
 ## Restored to the manual
@@ -39,4 +39,4 @@ The product had kept these, and `tools/check_promises.py` or a test holds it to 
 | W11, W12, W17, W19 | Exceptions to the four promises | Late or wrong answers, Late or wrong states, Security |
 | W25 | Cases that were both bugs and limits | Each is a bug until a checked argument shows that no design could fix it |
 
-Two readings of the brief in W17 are those of the fixed `tools/audit.py`: only promised messages count against a window, and a receipt has D + 1 s.
+Two readings of the requirements in W17 are those of the fixed `tools/audit.py`: only promised messages count against a window, and a receipt has D + 1 s.

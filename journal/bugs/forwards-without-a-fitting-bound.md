@@ -1,6 +1,6 @@
 # The default routers forwarded to neighbours whose bound did not fit
 
-Found by a model that read the routers against the brief, which says to "forward only via neighbors whose bound meets the remaining deadline".
+Found by a model that read the routers against the requirements, which say to "forward only via neighbors whose bound meets the remaining deadline".
 
 **Cause.** Each kind of traffic had its own rule for giving up, and none was a bound:
 
@@ -70,7 +70,7 @@ In the two seeds of that case that were traced, commands are dropped with 11 to 
 
 ## The quantile
 
-A flow's q is a promise about all its messages. A bound at q asks as much of each one that is already behind, and turns a likely arrival into a sure miss. The brief names no quantile. So two fixed ones were tried, with readings leaving their appointments at 0.88 as before.
+A flow's q is a promise about all its messages. A bound at q asks as much of each one that is already behind, and turns a likely arrival into a sure miss. The requirements name no quantile. So two fixed ones were tried, with readings leaving their appointments at 0.88 as before.
 
 | | no rule | 0.8 | 0.9 | q |
 |---|---|---|---|---|

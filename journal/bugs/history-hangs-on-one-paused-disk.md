@@ -1,6 +1,6 @@
 # One hanging disk hung every history query
 
-**Found by** a tester of this round, a model.
+**Found by** a tester, a model.
 
 **Showed:** `punctual history` waited for as long as one of three disks did, though two gateways had answered.
 **Cause:** a gateway said that it was still searching whether or not its reads came back, and the client waited for it.

@@ -1,6 +1,6 @@
 # History left out a flow after a rolling restart
 
-**Found by** a tester of this round, a model.
+**Found by** a tester, a model.
 
 **Showed:** behind a pager, one flow had no rows, with "no gateway answered".
 **Cause:** the query went out on links that had closed, and a gateway was given up with its link.
