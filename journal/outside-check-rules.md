@@ -31,6 +31,7 @@ Each row goes on by itself from 20 s to about 110 s, so the rows overlap. Then 7
 | `apply`, three of these | a sensor is removed and brought back; a new one is added; a sensor or valve is replaced; a deadline is doubled and then put back; an impossible one is asked for |
 | the Modbus server, the MQTT bridge and the broker | each is killed once and paused once |
 | any three devices at a time, relays too | are killed, paused or cut off |
+| `backup` | runs once, after the last `apply`. At the end it is restored as a drill, and the stores that this gives are listed |
 
 A partition stops a `socat` on each link that it cuts. A device that is removed or replaced goes on sending with its old key. With a seed that 3 divides, one valve is commanded through Modbus.
 With `--full-disk`, a gateway's disk is filled in place of refusing writes, and the gateway restarts on it. That mounts a small file system, so run the check under `unshare -rm`.
@@ -40,6 +41,7 @@ after three disks were lost, and an empty disk that is asked about readings whos
 
 In both, the disks are copied while all gateways are down, before any repair. So an acknowledgement that came before its second
 sync, or a lost disk whose copies were not made again in 10 s, shows as a reading on fewer than two. Two historians ask for flows' pasts throughout, and one of them can't reach the last gateway.
+With a seed, a third has a credential for `--only` two flows, which ends between 50 and 100 s.
 
 ## The promises, and their rules
 
@@ -62,7 +64,7 @@ A run in which a main rule was never put to the test fails as `untried`, and one
 | A command has one result: `confirmed` by D + 1 s, any other by 250 ms after that. One that was `not_sent` never arrives | `one_result`, `not_sent_arrived` |
 | A valve gets a controller's commands in order, and none of an earlier controller's after a later one's | `unfenced` |
 | The other controller has a valve within 1 s, and keeps it when the first returns. Between faults, exactly one has it | `slow_takeover`, `taken_back`, `one_in_charge` |
-| A watchdog fires within 3 periods + D + 250 ms, and never within 3 periods + D of a command | `watchdog`, `false_watchdog` |
+| A watchdog fires within 250 ms of its time, by default 3 periods + D + 1 s after a command, and never sooner | `watchdog`, `false_watchdog` |
 | After a minute without a change, a sensor's application takes its flow for admitted exactly if a controller does | `wrong_grant` |
 | While one gateway is away, a controller is never without readings for 0.5 s | `stalled` |
 | History has all that was acknowledged: at the end always, and during faults unless it says that it may not | `history_lost`, `history_not_whole` |
@@ -78,6 +80,8 @@ A run in which a main rule was never put to the test fails as `untried`, and one
 | Each controller hears of a change within 3 s of reaching the gateways, which still have it at the end | `not_told` |
 | A device is not heard with a key that was taken away, and is with its new one | `old_key`, `not_joined` |
 | From 2 s after one gateway is told, a revoked reader gets no row, except from a gateway that has just been away | `revoked` |
+| A limited reader is shown only its flows, and gets no row from 250 ms after its credential's end | `beyond_rights`, `expired` |
+| A backup exits with 1 exactly if it lacks a store. If it lacks at most one, its restore has all that was acknowledged before it began | `backup_status`, `backup_short` |
 | Registers hold values that were sent, never go back, and are no older than their age and quality say | `modbus_wrong`, `modbus_age` |
 | A write reaches its valve once at most, in order and within D, and never if it was refused. The registers show only one that did | `modbus_write`, and the rules for commands |
 | MQTT gives readings that were sent, once and in order, and none is valid for longer than period + D. A stalled broker gets no backlog | `mqtt_wrong`, `mqtt_age`, `mqtt_backlog` |
@@ -89,6 +93,8 @@ A run in which a main rule was never put to the test fails as `untried`, and one
 
 On the unplanned mesh, seeds 9301 to 9310 ran once each on the pilot, half with two radios a gateway, on four cores, at commits from 11ce0cc to 1fd6aa4. Eight kept every promise.
 One broke `history_status`, which is mended, and one raised a false alarm of `history_wrong`, which is too ([journal](check-after-last-fixes.md)).
+
+`slow_takeover` has no exception for a controller that fails within 0.4 s of a valve's gateway, although [the fault model](../docs/promises.md#the-fault-model) has one. Seed 62010 draws that.
 
 A slow flow that misses a few readings after the faults can still fail `not_returned`, since [a return can be slow](../docs/known-issues.md#late-or-wrong-states).
 
@@ -103,7 +109,7 @@ A slow flow that misses a few readings after the faults can still fail `not_retu
 - **Needless doubt about a span, once clocks have stepped** and two gateways have been off together.
 - **The figures:** the promised share, the stated bound, how soon a dead gateway's flows return, and that `apply` and `restart` cost no loop. See [figures.md](figures.md) and [benchmarks.md](benchmarks.md#restarts-and-changes).
 - A sensor over its rate, priorities in an overload, a path that gets worse without breaking, forged frames, retention, repair of old rows, retained MQTT status,
-  and rights other than a revocation. They have [tests](../docs/developing.md) of their own, without these faults.
+  and a commander's rights. They have [tests](../docs/developing.md) of their own, without these faults.
 
 ## With gateways on other machines
 

@@ -18,7 +18,7 @@ from check.draw import draw_plan
 from check.judge import judge
 from check.plan import make_plan, named
 from check.play import Player
-from check.stage import Stage, boot_time
+from check.stage import Stage
 
 PREPARING_S = 1
 
@@ -37,9 +37,8 @@ def run(options: argparse.Namespace) -> None:
             state = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="punctual-check-"))) / "state"
             provision_on_loopback(options.programs / "punctual", options.plant, state, settings, cleanup)
             share.gateways = gateways
-        start_at = options.start_at or time.time() + PREPARING_S
         cast = Cast(options.programs, options.plant, state, options.record, plan, share,
-                    boot_time() + start_at - time.time(), settings + threads, cleanup)
+                    options.start_at or time.time() + PREPARING_S, settings + threads, cleanup)
         if options.full_disk and gateways[-1] in share.gateways:
             make_small(cast.folder(gateways[-1]), cleanup)
         Player(cleanup.enter_context(closing(Stage(cast)))).play()

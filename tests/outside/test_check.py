@@ -52,6 +52,15 @@ class CheckTest(Doctoring):
             ["status", "1", SLOW, "admitted", "none", "", "0"],
             ["status", str(micros(44)), SLOW, "degraded", cause, "a reason", "0"]])
 
+    def add_a_backup(self, status: int, gateways: int) -> None:
+        """It begins at 40 s, and has so many of the disks as they were at the power cut."""
+        run = json.loads((self.record / "run.json").read_text())
+        run["plan"]["faults"].append({"type": "backup", "at_s": 40, "for_s": 0})
+        (self.record / "run.json").write_text(json.dumps({**run, "backup_status": status}))
+        (self.record / "backup").mkdir()
+        for store in sorted((self.record / "disks/44.000").iterdir())[:gateways]:
+            shutil.copy(store, self.record / "backup")
+
     def first_reading(self) -> str:
         return next(line[3] for line in self.lines(FIRST) if (line[0], line[2]) == ("reading", READINGS))
 
@@ -188,6 +197,24 @@ class CheckTest(Doctoring):
         (self.record / "run.json").write_text(json.dumps(run))
         shutil.copy(self.record / "history/prober.tsv", self.record / "history/revoked.tsv")
         self.assert_caught("revoked")
+
+    def test_a_limited_client_that_reads_other_flows_and_after_its_end(self) -> None:
+        run = json.loads((self.record / "run.json").read_text())
+        run["plan"].update(limited_flows=[READINGS], limited_until_s=30)
+        (self.record / "run.json").write_text(json.dumps(run))
+        shutil.copy(self.record / "history/prober.tsv", self.record / "history/limited.tsv")
+        self.assert_caught("beyond_rights", "expired")
+
+    def test_a_backup_may_lack_a_store_if_it_says_so_but_no_reading(self) -> None:
+        self.add_a_backup(status=1, gateways=2)
+        self.assertEqual(judge(self.plant, self.record).broken, {})
+        for store in (self.record / "backup").iterdir():
+            store.write_text(store.read_text().replace(f"{READINGS},{self.first_reading()}\n", ""))
+        self.assert_caught("backup_short")
+
+    def test_a_backup_that_lacks_a_store_in_silence(self) -> None:
+        self.add_a_backup(status=0, gateways=2)
+        self.assert_caught("backup_status")
 
     def test_a_flow_that_waits_for_a_budget_that_it_has(self) -> None:
         self.add_a_calm("budget_spent")

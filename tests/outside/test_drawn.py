@@ -99,8 +99,8 @@ class DrawnTest(Doctoring):
         for seed in range(100):
             plan = draw_plan(SOURCE / "plants" / "pilot", seed, short=False, full_disk=False)
             self.assertEqual(plan, draw_plan(SOURCE / "plants" / "pilot", seed, short=False, full_disk=False))
-            self.assertLessEqual({"power_off", "pause", "partition", "take_over", "apply", "revoke", "unwritable"},
-                                 {fault.type for fault in plan.faults})
+            self.assertLessEqual({"power_off", "pause", "partition", "take_over", "apply", "revoke", "unwritable",
+                                  "backup"}, {fault.type for fault in plan.faults})
 
     def test_a_gateway_that_crashed_on_its_own_machine(self) -> None:
         file = self.record / "run-GW-2.json"

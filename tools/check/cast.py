@@ -2,14 +2,17 @@
 import json
 import shutil
 import subprocess
+import tempfile
+import time
 from contextlib import ExitStack
 from dataclasses import dataclass
+from datetime import UTC, datetime
 from pathlib import Path
 
 from check.changes import Lists
 from check.network import Relays, read_addresses, reserve_port, write_addresses
-from check.plan import (BROKER, HALF_BLIND, MODBUS, MQTT, PROBER, REVOKED, SEATS, SWEEPER, Fault, Plan, named,
-                        rows_of)
+from check.plan import (BACKUP, BROKER, HALF_BLIND, LIMITED, MODBUS, MQTT, PROBER, REVOKED, SEATS, SWEEPER, Fault,
+                        Plan, named, rows_of)
 
 SCANNER, WRITER, SUBSCRIBER, SLEEPER = "scanner", "writer", "subscriber", "sleeper"
 Command = list[str | Path]
@@ -20,6 +23,10 @@ class Share:
     """What one machine runs. The field is the air, the devices and every client, which need one clock."""
     gateways: list[str]
     field: bool
+
+
+def boot_time() -> float:
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
 
 
 def provision(punctual: Path, plant: Path, addresses: Path, state: Path, settings: list[str]) -> None:
@@ -35,10 +42,11 @@ def provision_on_loopback(punctual: Path, plant: Path, state: Path, settings: li
 
 
 class Cast:
-    def __init__(self, programs: Path, plant: Path, state: Path, record: Path, plan: Plan, share: Share, zero: float,
-                 air_options: list[str], cleanup: ExitStack) -> None:
+    def __init__(self, programs: Path, plant: Path, state: Path, record: Path, plan: Plan, share: Share,
+                 zero_unix_s: float, air_options: list[str], cleanup: ExitStack) -> None:
         self.programs, self.plant, self.state, self.record, self.plan = programs, plant, state, record, plan
-        self.share, self.zero, self.air_options = share, zero, air_options
+        self.share, self.air_options = share, air_options
+        self.zero_unix_s, self.zero = zero_unix_s, boot_time() + zero_unix_s - time.time()
         self.punctual, self.operator = programs / "punctual", state / "clients" / "operator"
         self.all_gateways = named(plant, "gateway")
         self.flows = rows_of(plant / "flows.csv")
@@ -47,6 +55,7 @@ class Cast:
         self.edited = {fault.devices[0] for fault in self.applies.values()}
         self.devices = {*self.first_devices, *self.edited}
         self.relays = Relays(plan.of_type("partition"), cleanup)
+        self.backups = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="punctual-backup-")))
         self.ports = {name: str(reserve_port(cleanup)) for name in (MODBUS, BROKER)}
         for folder in ("devices", "controllers", "history", "bridges", "changes", "machines", "logs"):
             (record / folder).mkdir()
@@ -83,7 +92,8 @@ class Cast:
         if not self.share.field:
             return names + self.share.gateways
         names += ["air", *[BROKER] * self.plan.bridged, *self.share.gateways, *SEATS, PROBER, HALF_BLIND]
-        names += [REVOKED] * bool(self.plan.of_type("revoke")) + self.first_devices
+        names += [REVOKED] * bool(self.plan.of_type("revoke")) + [LIMITED] * bool(self.plan.limited_flows)
+        names += self.first_devices
         return names + [MODBUS, MQTT, SCANNER, SUBSCRIBER] * self.plan.bridged + [WRITER] * bool(self.plan.written_flow)
 
     def log(self, name: str) -> Path:
@@ -111,10 +121,14 @@ class Cast:
             return self.controller(name, life)
         if name in self.applies:
             return [self.punctual, "apply", self.folder("plant"), "--state", self.state, "--watch=6", "--json"]
+        if name == BACKUP:
+            return [self.punctual, "backup", self.backups / name, "--state", self.state]
         if name == SLEEPER:
             machine = "field" if self.share.field else self.share.gateways[0]
             return self.client(name, self.state, f"machines/{machine}")
-        return self.historian(name) if name in (PROBER, HALF_BLIND, SWEEPER, REVOKED) else self.around_bridges(name)
+        if name in (PROBER, HALF_BLIND, SWEEPER, REVOKED, LIMITED):
+            return self.historian(name)
+        return self.around_bridges(name)
 
     def controller(self, seat: str, life: int) -> Command:
         return [*self.client("controller", self.folder(seat), f"controllers/{seat}.{life}"),
@@ -126,9 +140,15 @@ class Cast:
     def historian(self, name: str) -> Command:
         access = self.folder(name) if name == HALF_BLIND else self.operator
         if name == REVOKED:
-            issued = subprocess.check_output([self.punctual, "credential", name, "--state", self.state], text=True)
-            access = Path(issued.strip())
+            access = self.issue(name)
+        elif name == LIMITED:
+            end = datetime.fromtimestamp(self.plan.credential_end(self.zero_unix_s), UTC)
+            access = self.issue(name, "--only", *self.plan.limited_flows, "--until", end.isoformat())
         return self.client("sweeper" if name == SWEEPER else "prober", access, f"history/{name}")
+
+    def issue(self, name: str, *limits: str) -> Path:
+        command: Command = [self.punctual, "credential", name, *limits, "--state", self.state]
+        return Path(subprocess.check_output(command, text=True).strip())
 
     def around_bridges(self, name: str) -> Command:
         modbus, broker = self.ports[MODBUS], self.ports[BROKER]

@@ -7,6 +7,7 @@ from itertools import product
 from pathlib import Path
 
 from check.cast import Cast
+from check.plan import BACKUP
 
 BLOCK_BYTES = 4096
 
@@ -80,10 +81,20 @@ class Disks:
             shutil.copytree(self.cast.folder(gateway) / "disk", self.copies / self.images[-1] / gateway)
 
     def read_images(self) -> None:
-        damaged = {name for fault in self.cast.plan.faults if fault.disk == "damaged" for name in fault.devices}
         for image, gateway in product(self.images, self.cast.share.gateways):
-            folder = self.cast.record / "disks" / image
-            folder.mkdir(parents=True, exist_ok=True)
-            with open(folder / f"{gateway}.csv", "w") as file:
-                subprocess.run([self.cast.punctual, "stored", self.cast.folder(gateway), "--disk",
-                                self.copies / image / gateway], stdout=file, check=gateway not in damaged)
+            self.list_rows(gateway, self.copies / image / gateway, self.cast.record / "disks" / image)
+
+    def read_backup(self) -> None:
+        """Restores what `punctual backup` made, as a drill, and lists the stores that this gives."""
+        backup, plant, state = (self.cast.backups / name for name in (BACKUP, "plant", "state"))
+        subprocess.run([self.cast.punctual, "restore", backup, plant, "--state", state, "--drill"], check=True,
+                       stdout=subprocess.DEVNULL)
+        for store in state.glob("gateways/*/disk/store.sqlite"):
+            self.list_rows(store.parents[1].name, store.parent, self.cast.record / BACKUP)
+
+    def list_rows(self, gateway: str, disk: Path, folder: Path) -> None:
+        damaged = any(fault.disk == "damaged" and gateway in fault.devices for fault in self.cast.plan.faults)
+        folder.mkdir(parents=True, exist_ok=True)
+        with open(folder / f"{gateway}.csv", "w") as file:
+            subprocess.run([self.cast.punctual, "stored", self.cast.state / "gateways" / gateway, "--disk", disk],
+                           stdout=file, check=not damaged)

@@ -7,7 +7,7 @@ from pathlib import Path
 from random import Random
 
 from check.changes import TWIN
-from check.plan import BROKER, MODBUS, MQTT, REVOKED, SEATS, Fault, Plan, make_plan, named, rows_of
+from check.plan import BACKUP, BROKER, MODBUS, MQTT, REVOKED, SEATS, Fault, Plan, make_plan, named, rows_of
 
 FIRST_S, LAST_S = 20, 100
 CALM_S, SHORT_CALM_S = 71, 8
@@ -147,6 +147,16 @@ def device_faults(devices: list[str], others: list[Fault], random: Random) -> It
         now += for_s + random.uniform(1, 8)
 
 
+def backup(gateways: list[str], others: list[Fault]) -> Fault:
+    """It follows the last `apply`, since the two exclude each other. It may meet any fault that leaves it a copy of
+    every row: not a blackout, a split or a disk's repair."""
+    worst = [fault for fault in others if fault.devices == gateways or fault.splits(gateways) or fault.disk != "kept"]
+    now = end_of([fault for fault in others if fault.type == "apply"]) + 1
+    while clashes(now, now, worst, 2, AFTER_A_LOST_DISK_S):
+        now += 1
+    return Fault("backup", now, 0, [BACKUP])
+
+
 def draw_plan(plant: Path, seed: int, short: bool, full_disk: bool) -> Plan:
     random, gateways, plan = Random(seed), named(plant, "gateway"), make_plan(plant, short=True)
     flows = rows_of(plant / "flows.csv")
@@ -162,6 +172,9 @@ def draw_plan(plant: Path, seed: int, short: bool, full_disk: bool) -> Plan:
     faults += list(device_faults([name for name in named(plant, "sensor", "actuator", "repeater")
                                   if name not in edited], faults, random))
     faults += [*edits, *bridge_faults(random)]
+    faults.append(backup(gateways, faults))
     # The disks are read at the end, so the last repair needs its time too.
     stop_s = round(end_of(faults) + (SHORT_CALM_S if short else CALM_S) + 1)
-    return replace(plan, faults=faults, stop_s=stop_s, bridged=True, written_flow=written.get("flow", ""))
+    return replace(plan, faults=faults, stop_s=stop_s, bridged=True, written_flow=written.get("flow", ""),
+                   limited_until_s=random.uniform(LAST_S / 2, LAST_S),
+                   limited_flows=[row["flow"] for row in flows if row["device"] in (closed, valves[0])])

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import audit
 
-from check.plan import HALF_BLIND, REVOKED, SEATS
+from check.plan import HALF_BLIND, LIMITED, REVOKED, SEATS
 from check.record import Answer, Record, Span, micros, overlaps
 from check.verdict import Verdict
 
@@ -71,7 +71,8 @@ def check_doubts(record: Record, away: list[Absence], verdict: Verdict) -> None:
             return True
         unfit.update(dropped[reason] for reason in answer.doubt.split("; ") if reason in dropped)
         known = (span for since, span in losses if since <= answer.given)
-        return historian == REVOKED or len(unfit) >= 2 or overlaps(known, answer.since, answer.until)
+        ended = historian == LIMITED and answer.given > record.credential_end - audit.TELLING
+        return historian == REVOKED or ended or len(unfit) >= 2 or overlaps(known, answer.since, answer.until)
 
     losses = possible_losses(record, away)
     for historian, diary in record.historians.items():

@@ -1,7 +1,7 @@
 """Holds a record against every rule."""
 from pathlib import Path
 
-from check.access_rules import check_revocation
+from check.access_rules import check_limits, check_revocation
 from check.bridge_rules import check_bridges
 from check.change_rules import check_changes
 from check.clock_rules import check_clocks
@@ -12,7 +12,7 @@ from check.grant_rules import check_grants
 from check.note_rules import check_notes
 from check.record import Record
 from check.return_rules import check_returns
-from check.storage_rules import check_storage
+from check.storage_rules import check_backups, check_storage
 from check.valve_rules import check_valves
 from check.verdict import Verdict
 
@@ -32,9 +32,11 @@ def judge(plant: Path, folder: Path, clock_tolerance_ms: float = 1) -> Verdict:
     check_grants(record, views, verdict)
     check_gateways(record, verdict)
     check_revocation(record, verdict)
+    check_limits(record, verdict)
     check_clocks(record, verdict)
     check_valves(record, verdict)
     check_storage(record, verdict, round(clock_tolerance_ms * 1000))
+    check_backups(record, verdict)
     check_notes(record, verdict)
     check_changes(record, verdict)
     check_bridges(record, verdict)

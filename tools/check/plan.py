@@ -1,11 +1,13 @@
 """What goes wrong, and when."""
 import csv
 import tomllib
+from collections.abc import Collection
 from dataclasses import dataclass, field
 from pathlib import Path
 
 SEATS = ("first-controller", "second-controller")
-PROBER, HALF_BLIND, SWEEPER, REVOKED = "prober", "half-blind", "sweeper", "revoked"
+PROBER, HALF_BLIND, SWEEPER, REVOKED, LIMITED = "prober", "half-blind", "sweeper", "revoked", "limited"
+BACKUP = "backup"
 MODBUS, MQTT, BROKER = "modbus", "mqtt", "broker"
 
 
@@ -13,8 +15,8 @@ MODBUS, MQTT, BROKER = "modbus", "mqtt", "broker"
 class Fault:
     """A scenario's event, which may also name a controller's seat, a bridge or the broker, be a gateway's planned
     `stop` or `restart`, make its disk `unwritable` or `full`, `revoke` a client, have a seat `take_over` every valve,
-    or `apply` a `change` to one device. A `disk` may also come back `damaged`, or with the rest of its folder from a
-    `backup` or as provisioned for a `new_machine`."""
+    `apply` a `change` to one device, or make a `backup` of the plant. A `disk` may also come back `damaged`, or with
+    the rest of its folder from a `backup` or as provisioned for a `new_machine`."""
     type: str
     at_s: float
     for_s: float
@@ -35,6 +37,9 @@ class Fault:
         """A name on no side reaches all."""
         return sum(one in side or other in side for side in self.sides) == 2
 
+    def splits(self, gateways: Collection[str]) -> bool:
+        return sum(any(name in gateways for name in side) for side in self.sides) > 1
+
     def on_the_air(self) -> bool:
         return self.type in ("obstruct", "loss")
 
@@ -51,9 +56,16 @@ class Plan:
     bridged: bool = False
     # A valve that is commanded through Modbus, and not by the controllers.
     written_flow: str = ""
+    # What the credential of the limited historian allows, and when it ends.
+    limited_flows: list[str] = field(default_factory=list)
+    limited_until_s: float = 0
 
     def of_type(self, *types: str) -> list[Fault]:
         return [fault for fault in self.faults if fault.type in types]
+
+    def credential_end(self, zero_unix_s: float) -> int:
+        """As a Unix time. A certificate holds only whole seconds."""
+        return int(zero_unix_s + self.limited_until_s)
 
 
 def rows_of(file: Path) -> list[dict[str, str]]:

@@ -3,12 +3,11 @@ import json
 import resource
 import signal
 import subprocess
-import time
 from dataclasses import asdict, replace
 
 from check import disks
 from check.changes import CLOSING_APPLY, Lists
-from check.plan import SEATS, SWEEPER, Fault
+from check.plan import BACKUP, SEATS, SWEEPER, Fault
 from check.stage import Stage
 
 DRAIN_S = 3
@@ -27,7 +26,7 @@ class Player:
         self.lists = Lists(self.cast.plant)
         self.partitions: list[Fault] = []
         self.failed: list[str] = []
-        self.zero_unix_s = time.time() - stage.now()
+        self.zero_unix_s = self.cast.zero_unix_s
 
     def own_faults(self) -> list[Fault]:
         def is_here(name: str) -> bool:
@@ -72,6 +71,8 @@ class Player:
             self.lists.edit(fault)
             self.lists.write(self.cast.folder("plant"))
             self.stage.start(self.apply_of(fault))
+        elif fault.type == "backup":
+            self.stage.start(BACKUP)
         if any(planned.at_s == fault.at_s and planned.devices == self.cast.all_gateways
                for planned in self.plan.faults):
             self.disks.image(fault.at_s)
@@ -162,10 +163,14 @@ class Player:
         else:
             stage.wait_until(self.plan.stop_s + DRAIN_S + SWEEP_S)
         failed += stage.failed()
+        backup_status = stage.running[BACKUP].wait() if BACKUP in stage.running else None
         stage.close()
+        if backup_status in (0, 1):
+            self.disks.read_backup()
         self.disks.image(self.plan.stop_s + DRAIN_S)
         self.disks.read_images()
         run = {"version": RECORD_VERSION, "zero_unix_s": self.zero_unix_s, "processes": processes,
+               "backup_status": backup_status,
                "failed": sorted(set(failed)), "plan": asdict(replace(self.plan, faults=played))}
         name = "run" if self.share.field else f"run-{self.share.gateways[0]}"
         (self.cast.record / f"{name}.json").write_text(json.dumps(run, indent=1))

@@ -11,7 +11,7 @@ import audit
 
 from check.bridged import read_bridges
 from check.changes import every_flow
-from check.plan import SEATS, SWEEPER, Fault, Plan, named
+from check.plan import BACKUP, SEATS, SWEEPER, Fault, Plan, named
 from check.play import DRAIN_S, RECORD_VERSION
 
 Line = tuple[int, list[str]]
@@ -26,6 +26,15 @@ def micros(seconds: float) -> int:
 
 def span_of(fault: Fault) -> Span:
     return micros(fault.at_s), micros(fault.end_s)
+
+
+def count_copies(stores: Iterable[Path]) -> dict[str, Counter[str]]:
+    """How many of these lists from `punctual stored` have each payload of each flow."""
+    copies: dict[str, Counter[str]] = defaultdict(Counter)
+    for store in stores:
+        for flow, payload in set(audit.read_csv(store, "flow", "payload")):
+            copies[flow][sys.intern(payload)] += 1
+    return copies
 
 
 class Diary:
@@ -93,6 +102,13 @@ class Answer(NamedTuple):
     rows: list[str]
 
 
+class Backup(NamedTuple):
+    """`stores` are the lists of the rows that a restore of it gave each gateway."""
+    began: int
+    status: int
+    stores: list[Path]
+
+
 class Record:
     def __init__(self, plant: Path, folder: Path) -> None:
         run = json.loads((folder / "run.json").read_text())
@@ -104,9 +120,13 @@ class Record:
             faults += json.loads(elsewhere.read_text())
         self.folder = folder
         self.clocks_stepped = any(fault["type"] == "clock_step" for fault in faults)
-        faults = [fault for fault in faults if fault["type"] != "clock_step"]
+        self.backups = [Backup(micros(fault["at_s"]), run["backup_status"], sorted((folder / BACKUP).glob("*.csv")))
+                        for fault in faults if fault["type"] == "backup"]
+        # Neither of these excuses anything.
+        faults = [fault for fault in faults if fault["type"] not in ("clock_step", "backup")]
         self.plan = Plan(**run["plan"], faults=sorted((Fault(**fault) for fault in faults), key=lambda f: f.at_s))
         self.zero_unix, self.end = micros(run["zero_unix_s"]), micros(self.plan.stop_s + DRAIN_S)
+        self.credential_end = micros(self.plan.credential_end(run["zero_unix_s"])) - self.zero_unix
         self.failed: list[str] = [name for machine in machines for name in machine["failed"]]
         self.processes: int = sum(machine["processes"] for machine in machines)
         self.flows = every_flow(plant, self.plan.of_type("apply"))
@@ -116,7 +136,8 @@ class Record:
         self.modbus_clients = Diary((folder / "bridges").glob("*.tsv"))
         self.historians = {file.stem: Diary([file]) for file in sorted((folder / "history").iterdir())}
         self.lives = [life for seat in SEATS for life in self.read_lives(seat, folder / "controllers")]
-        self.copies = {micros(float(image.name)): self.count_copies(image) for image in (folder / "disks").iterdir()}
+        self.copies = {micros(float(image.name)): count_copies(image / f"{gateway}.csv" for gateway in self.gateways)
+                       for image in (folder / "disks").iterdir()}
         self.bridged = read_bridges(folder / "bridges", self.modbus_clients.of("scan", ""), self.zero_unix)
         alarm = {"type": "alarm", "at_s": self.plan.alarm_s, "flows": set(self.plan.alarm_flows)}
         self.scenario: dict[str, Any] = {"duration_s": self.plan.stop_s + DRAIN_S,
@@ -154,8 +175,7 @@ class Record:
 
     def splits(self) -> list[Fault]:
         """The partitions that keep gateways apart."""
-        return [fault for fault in self.plan.of_type("partition")
-                if sum(not self.gateways.isdisjoint(side) for side in fault.sides) > 1]
+        return [fault for fault in self.plan.of_type("partition") if fault.splits(self.gateways)]
 
     def dark_at(self, seat: str) -> list[Span]:
         """When nothing can be acknowledged to a controller: under two gateways run, or its side has just one."""
@@ -166,13 +186,6 @@ class Record:
         edges = [0, *(edge for span in self.outages(seat, "power_off") for edge in span), self.end]
         return [Life(seat, start, end, Diary([folder / f"{seat}.{number}.tsv"]))
                 for number, (start, end) in enumerate(zip(edges[::2], edges[1::2]), 1)]
-
-    def count_copies(self, image: Path) -> dict[str, Counter[str]]:
-        copies: dict[str, Counter[str]] = defaultdict(Counter)
-        for gateway in self.gateways:
-            for flow, payload in set(audit.read_csv(image / f"{gateway}.csv", "flow", "payload")):
-                copies[flow][sys.intern(payload)] += 1
-        return copies
 
     def outages(self, name: str, *types: str) -> list[Span]:
         return [span_of(fault) for fault in self.plan.faults

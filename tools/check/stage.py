@@ -7,11 +7,8 @@ import time
 from collections import Counter
 from contextlib import suppress
 
-from check.cast import Cast
-
-
-def boot_time() -> float:
-    return time.clock_gettime(time.CLOCK_BOOTTIME)
+from check.cast import Cast, boot_time
+from check.plan import BACKUP
 
 
 class Stage:
@@ -57,9 +54,9 @@ class Stage:
             self.running.pop(name).wait()
 
     def failed(self) -> list[str]:
-        """Those that ended by themselves, and not well. What `apply` prints is judged, and not its status."""
+        """Those that ended by themselves, and not well. What `apply` and `backup` leave is judged instead."""
         return [f"{name} ended with {process.returncode}" for name, process in self.running.items()
-                if name not in self.cast.applies and process.poll()]
+                if name not in (*self.cast.applies, BACKUP) and process.poll()]
 
     def close(self) -> None:
         self.kill(list(self.running))

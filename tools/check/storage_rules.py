@@ -4,8 +4,8 @@ from itertools import pairwise
 
 import audit
 
-from check.plan import HALF_BLIND, PROBER, SWEEPER
-from check.record import Answer, Record
+from check.plan import HALF_BLIND, LIMITED, PROBER, SWEEPER
+from check.record import Answer, Record, count_copies
 from check.verdict import Verdict
 
 
@@ -74,13 +74,28 @@ class FlowPast:
                                    and not row.earliest - self.tolerance <= sent <= row.latest + self.tolerance])
 
 
+def check_backups(record: Record, verdict: Verdict) -> None:
+    """A backup says whether it lacks a store, and one store can be done without."""
+    for began, status, stores in record.backups:
+        lacked = len(record.gateways) - len(stores)
+        verdict.expect("backup_status", status == min(lacked, 1), f"it exited with {status}, and lacks {lacked} stores")
+        if lacked > 1:
+            continue
+        copies = count_copies(stores)
+        for name in record.flows:
+            due = [payload for payload, time in record.acknowledged(name).items() if time < began]
+            verdict.count(len(due), "backup_short")
+            verdict.add(name, (("backup_short", f"{lost} is missing") for lost in due if not copies[name][lost]))
+
+
 def check_storage(record: Record, verdict: Verdict, clock_tolerance: int) -> None:
     tally: Counter[str] = Counter()
     for name in record.flows:
         past = FlowPast(record, name, verdict, tally, clock_tolerance)
         past.check_disks()
-        for answer in record.answers(PROBER, "probe", name) + record.answers(HALF_BLIND, "probe", name):
-            past.check_answer(answer, final=False)
+        for historian in record.historians.keys() & {PROBER, HALF_BLIND, LIMITED}:
+            for answer in record.answers(historian, "probe", name):
+                past.check_answer(answer, final=False)
         unanswered = Answer(record.end, record.end, -record.zero_unix, 2 * record.end, "", [])
         whole_past = record.answers(SWEEPER, "arrivals", name) or [unanswered]
         for answer in whole_past + record.answers(SWEEPER, "span", name):

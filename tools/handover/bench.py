@@ -11,8 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from check.cast import Command, provision_on_loopback
-from check.stage import boot_time
+from check.cast import Command, boot_time, provision_on_loopback
 
 VALVES = "PV-1", "PV-2"
 PERIOD_S, DEADLINE_S = 0.25, 0.06
