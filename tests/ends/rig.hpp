@@ -6,6 +6,7 @@
 #include <set>
 
 #include "mesh/fakes.hpp"
+#include "mesh/inert_radio.hpp"
 #include "punctual/mesh/carrier.hpp"
 #include "punctual/mesh/root_carrier.hpp"
 
@@ -63,18 +64,8 @@ private:
     struct DeviceSide;
     struct RootSide;
     /// It does nothing, but lead the carriers to their rig.
-    struct NoRadio final : Radio {
+    struct NoRadio final : InertRadio {
         explicit NoRadio(Rig& owner) : rig(owner) {}
-        void listen(Channel /*channel*/) override {}
-        void open_window(const ReceiveWindow& /*window*/) override {}
-        void load_windows(const WindowTable& /*table*/) override {}
-        void set_overhearing(bool /*all_frames*/) override {}
-        void join_group(std::optional<Address> /*group*/) override {}
-        void load_ack(const AckBody& /*body*/, float /*power_dbm*/) override {}
-        void load_key(const Key& /*key*/) override {}
-        void transmit(const Transmission& /*transmission*/) override {}
-        void cancel() override {}
-        void measure_energy(Channel /*channel*/) override {}
 
         Rig& rig;
     };

@@ -1,4 +1,7 @@
+#include <fmt/core.h>
+
 #include "punctual/core/status_timing.hpp"
+#include "punctual/mesh/frame/frame_kind.hpp"
 #include "punctual/mesh/manage/coordinator.hpp"
 #include "punctual/mesh/planned_node.hpp"
 #include "punctual/mesh/root_carrier.hpp"
@@ -11,9 +14,10 @@ namespace {
 enum class Addressee : std::uint8_t { joining, coordinator };
 
 struct SavedPlace {
-    static constexpr std::string_view format = "planned mesh 1";
+    /// A place under another air format has a plan that no device can run, and that a gateway would wait on for good.
+    static std::string format() { return fmt::format("planned mesh 1, air {}", air_version); }
 
-    std::string name{format};
+    std::string name = format();
     Buffer joining;
     Buffer data_plane;
     Buffer coordinator;
@@ -79,7 +83,7 @@ public:
     }
     bool resume(Instant now, ByteView saved) override {
         const std::optional<SavedPlace> place = tagged::decode<SavedPlace>(saved);
-        if (!place || place->name != SavedPlace::format || !joining().resume(now, place->joining)) return false;
+        if (!place || place->name != SavedPlace::format() || !joining().resume(now, place->joining)) return false;
         data().resume(now, place->data_plane);
         coordinator_.resume(now, place->coordinator);
         return true;
