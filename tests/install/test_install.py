@@ -2,6 +2,7 @@
 import csv
 import json
 import os
+import re
 import shutil
 import subprocess
 import time
@@ -21,6 +22,18 @@ RELEASED_LATER = SOURCE / "tests/install/release-f5a17a5.tar.xz"
 RELEASED_0_2_0 = SOURCE / "tests/install/release-0.2.0.tar.xz"
 # Likewise by 779c9f2a. Its controller was killed after the gateways had stopped, and left its marks in its folder.
 RELEASED_WITH_UNSENT_ROWS = SOURCE / "tests/install/release-779c9f2a.tar.xz"
+# Likewise, after `apply` had replaced a sensor and outages of the air had spent the budgets of two strict flows.
+RELEASED_WITH_SPENT_BUDGETS = SOURCE / "tests/install/release-779c9f2a-spent.tar.xz"
+
+
+def take_earlier_dates(before: list[dict[str, Any]], now: list[dict[str, Any]]) -> int:
+    """Of two gateways' copies of a row, earlier releases gave either, and this one gives the earlier. Returns how many
+    rows of `before` that changes."""
+    copies = {(row["flow"], row["serial"]): row for row in now}
+    redated = [(row, copy) for row in before if (copy := copies[row["flow"], row["serial"]])["time"] < row["time"]]
+    for row, copy in redated:
+        row.update(time=copy["time"], uncertainty_ms=copy["uncertainty_ms"])
+    return len(redated)
 
 
 class Installed(ProgramTest):
@@ -35,9 +48,9 @@ class Installed(ProgramTest):
         self.addCleanup(process.terminate)
         return process
 
-    def wait_for(self, text: str, log: Path, process: subprocess.Popen[bytes]) -> None:
+    def wait_for(self, pattern: str, log: Path, process: subprocess.Popen[bytes]) -> None:
         give_up = time.monotonic() + 120
-        while text not in log.read_text():
+        while not re.search(pattern, log.read_text()):
             self.assertTrue(process.poll() is None and time.monotonic() < give_up, log.read_text())
             time.sleep(0.1)
 
@@ -84,11 +97,19 @@ class Installed(ProgramTest):
         self.assertEqual({row["gateway"] for row in gateways if row["state"] == "lost"}, {"GW-1", "GW-2", "GW-3"})
         self.assertEqual(list(self.scratch.glob("state/clients/*/*.unsent")), [])
 
+    def test_the_revised_releases_spent_budgets_stay_spent(self) -> None:
+        self.upgrade(RELEASED_WITH_SPENT_BUDGETS, receipts_stored_twice=5)
+        log = self.scratch / "strict.log"
+        controller = self.start(log, os.environ["PUNCTUAL"], "controller", "PT-3.PV", "PV-1.TRIP", "--state", "state")
+        for flow, left in ("PT-3.PV", 6), ("PV-1.TRIP", 1):
+            self.wait_for(rf"{flow} +is refused: {left} of the 16 misses allowed", log, controller)
+        self.assertNotIn("admitted", log.read_text())
+
     def numbering(self) -> dict[str, Any]:
         numbering = json.loads((self.scratch / "state/numbering.json").read_text())
         return {kind: numbering[kind] for kind in ("addresses", "flows")}
 
-    def upgrade(self, release: Path) -> None:
+    def upgrade(self, release: Path, receipts_stored_twice: int = 0) -> None:
         prefix = self.install()
         self.call("tar", "xf", release)
         # Unpacking makes a copy of each gateway's folder, which its mark shows. Two copies at once are a possible loss.
@@ -96,6 +117,7 @@ class Installed(ProgramTest):
             mark.unlink()
         numbering = self.numbering()
         fences = {file: int(file.read_text().split()[-1]) for file in self.scratch.glob("state/devices/*.fence")}
+        fence_lines = {file: file.read_text().splitlines()[2:] for file in self.scratch.glob("state/devices/*.boot")}
         self.build(self.scratch / "minimal_controller", prefix)
         for gateway in "GW-1", "GW-2", "GW-3":
             self.assertEqual(self.punctual("stored", f"state/gateways/{gateway}"),
@@ -107,16 +129,22 @@ class Installed(ProgramTest):
         for file, serial in fences.items():
             address, flow, _ = file.name.split(".")
             self.wait_for(f"{flow:<10} {serial:020}", file.with_name(f"{address}.boot"), plant)
+        reader = "--access", "state/clients/hmi"
+        log = self.scratch / "watch.log"
+        self.wait_for('"reading"', log, self.start(log, prefix / "bin/punctual", "watch", "PT-1.PV", "--json", *reader))
+        for file, lines in fence_lines.items():
+            self.assertLessEqual(set(lines), set(file.read_text().splitlines()))
         log = self.scratch / "controller.log"
         controller = "minimal_controller/build/minimal_controller", "state/clients/operator", "PT-1.PV", "PV-1.OUT"
         self.wait_for("confirmed", log, self.start(log, *controller))
 
-        reader = "--access", "state/clients/hmi"
         for kind in "readings", "commands", "receipts", "status":
             before = list(map(json.loads, (self.scratch / f"history/{kind}.jsonl").read_text().splitlines()))
             now = list(map(json.loads, self.punctual("history", "--kind", kind, "--json", *reader).splitlines()))
             for row in now:
                 row.pop("quality", None)  # That release did not print it.
+            if kind == "receipts":
+                self.assertEqual(take_earlier_dates(before, now), receipts_stored_twice)
             # It printed flow by flow, where rows now come in order of time. Each flow's own order must be the same.
             self.assertEqual(*(sorted((row for row in rows if row in before), key=lambda row: str(row["flow"]))
                                for rows in (now, before)))
