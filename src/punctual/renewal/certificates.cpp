@@ -20,7 +20,7 @@ net::Credential credential_in(const live::Path& folder) { return {net::read_file
 bool has_taken(const wire::FolderSecrets& folder, const net::Credential& credential) {
     const std::uint32_t oldest = net::oldest_authority(credential);
     return !folder.certificates.empty() && folder.certificates.front().serial == net::facts_of(credential).serial &&
-           folder.oldest_authority.value_or(oldest) >= oldest;
+           folder.oldest_authority >= oldest;
 }
 
 }  // namespace

@@ -20,7 +20,7 @@ GatewayPoll::GatewayPoll(const live::StateFolder& state, Duration patience)
     }
     std::uint32_t oldest_authority = 0;
     for (const auto& [gateway, answer] : ask())
-        oldest_authority = std::max(oldest_authority, answer.folder.oldest_authority.value_or(0));
+        oldest_authority = std::max(oldest_authority, answer.folder.oldest_authority);
     live::record_oldest_authority(state, oldest_authority);
 }
 

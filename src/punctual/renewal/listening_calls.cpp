@@ -8,7 +8,7 @@
 namespace punctual::renewal {
 namespace {
 
-/// For a machine that is off, and for the air of 0.3.0, which takes the call and says nothing.
+/// For a machine that is off or frozen.
 constexpr Duration patience = 2s;
 
 /// Waits for the other end's first message.

@@ -27,8 +27,8 @@ struct FolderSecrets {
     PlantKeys keys;
     std::vector<Certificate> certificates;  ///< Its own first, and then those at the far ends of its links.
     std::string warning;                    ///< What needs renewing, or has gone wrong with that.
-    /// The generation before which it will never trust an authority again. Gateways of 0.3.0 give none.
-    std::optional<std::uint32_t> oldest_authority;
+    /// The generation before which it will never trust an authority again.
+    std::uint32_t oldest_authority = 0;
     static auto fields(auto& self) {
         return std::tie(self.keys, self.certificates, self.warning, self.oldest_authority);
     }
