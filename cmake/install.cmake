@@ -34,6 +34,7 @@ function(punctual_install_part target)
 endfunction()
 punctual_install_part(punctual_client)
 install(DIRECTORY src/punctual/values DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/punctual FILES_MATCHING PATTERN *.hpp)
+install(FILES src/punctual/migration/exit_dating.hpp DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/punctual/migration)
 
 set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/Punctual)
 # A program that asks for 0.1 builds against this release too.

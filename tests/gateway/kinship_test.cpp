@@ -1,5 +1,5 @@
 // The upgrade from 0.1.0, whose stores name no plant.
-#include "punctual/gateway/kinship.hpp"
+#include "punctual/migration/kinship.hpp"
 
 #include <gmock/gmock.h>
 

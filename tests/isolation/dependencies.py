@@ -21,6 +21,9 @@ class Build:
     def archive(self, part: str) -> Path:
         return self.folder / "src/punctual" / part / f"libpunctual_{part}.a"
 
+    def sources(self, part: str) -> list[Path]:
+        return [Path(entry["file"]) for entry in self.commands if f"/punctual_{part}.dir/" in entry["command"]]
+
     def compiler(self, part: str) -> list[str]:
         """The part's own compile command, without its input and output."""
         words = shlex.split(next(entry["command"] for entry in self.commands

@@ -14,6 +14,7 @@ from dependencies import Build, header_closure, instructions, link_closure, outp
 
 PARTS = Path(__file__).resolve().parents[2] / "src/punctual"
 PURE = ("core", "radio", "mesh", "wire", "gateway", "controller")
+BUILT_INTO_OTHERS = ("values", "migration")
 LIBRARIES = {f"punctual_{part}" for part in PURE} | {"fmt::fmt", "PkgConfig::nettle", "ZLIB::ZLIB"}
 
 # The standard library and PCG include <time.h>, <unistd.h> and <iostream>: the check of symbols covers those.
@@ -42,7 +43,7 @@ def forbidden_libraries(links: dict[str, set[str]], part: str) -> set[str]:
 def forbidden_headers(compiler: list[str], files: list[Path]) -> set[str]:
     def forbidden(header: Path) -> bool:
         if header.is_relative_to(PARTS):
-            return header.relative_to(PARTS).parts[0] not in (*PURE, "values")  # Built into core.
+            return header.relative_to(PARTS).parts[0] not in (*PURE, *BUILT_INTO_OTHERS)
         return IO_HEADERS.search(str(header)) is not None
 
     return {header.name for header in header_closure(compiler, files) if forbidden(header)}
@@ -73,6 +74,7 @@ class Isolation(unittest.TestCase):
             with self.subTest(part):
                 files = sorted((PARTS / part).rglob("*.?pp"))
                 self.assertTrue(files)
+                files += [file for file in self.build.sources(part) if file.parent.name in BUILT_INTO_OTHERS]
                 self.assertEqual(forbidden_headers(self.build.compiler(part), files), set())
 
     def test_calls_only_computation(self) -> None:

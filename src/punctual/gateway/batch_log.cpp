@@ -17,7 +17,7 @@ constexpr Duration hung_sync = 5s;
 constexpr Duration probe_period = 1s;
 constexpr int most_ticks_in_read = 2s / beat_period;
 // What repair brings sooner than this goes with the live batches.
-constexpr Duration fresh = 2s;
+constexpr Duration live_age = 2s;
 // More than any two clocks can differ, and little enough to calculate with.
 constexpr Duration longest_uncertainty = std::chrono::years(10'000);
 // What a row takes in the file besides its payload, if it has a batch and an entry to itself.
@@ -181,7 +181,7 @@ Holdings BatchLog::take_page(const wire::Page& page) {
     if (closed_ || waiting_bytes() > max_waiting_bytes) return {};
     if (!declined.empty()) expiry_.forgo(declined, declined_until);
     if (taken.empty()) return declined;
-    const bool is_fresh = taken_until + fresh >= today_;
+    const bool is_fresh = taken_until + live_age >= today_;
     const bool shares = !old_pages_.empty() && old_pages_.back().bytes.size() <= shared_page_bytes &&
                         std::min(taken_until, old_pages_.back().waiters.back().date) + recent > today_;
     if (!is_fresh && !shares) old_pages_.emplace_back();

@@ -2,13 +2,12 @@
 
 #include <set>
 
+#include "punctual/migration/store_notes.hpp"
+
 namespace punctual {
 namespace {
 
 constexpr const char* custody_note = "checkpoint-custody";
-// Those of store version 2.
-constexpr const char* released_custody_note = "custody";
-constexpr const char* released_merged_note = "merged";
 
 }  // namespace
 
@@ -16,9 +15,8 @@ Custodian::Custodian(Address address, const Notes& notes, bool checkpoints_damag
     : address_(address), gateway_(neighbours) {
     if (notes.contains(custody_note)) {
         kept_ = find_note<Kept>(notes, custody_note).value_or(Kept{.damaged = true});
-    } else if (notes.contains(released_custody_note)) {
-        const auto released = find_note<wire::Custody>(notes, released_custody_note).value_or(wire::Custody{false});
-        kept_ = {{}, !released.whole, find_note<std::uint32_t>(notes, released_merged_note).value_or(0), released.loss};
+    } else if (const std::optional<CustodyOfVersion2> old = custody_of_version_2(notes)) {
+        kept_ = {{}, !old->custody.whole, old->merged, old->custody.loss};
     }
     if (!checkpoints_damaged) return;
     kept_.refilled.reset();

@@ -9,6 +9,7 @@
 #include "punctual/core/lineage.hpp"
 #include "punctual/core/membership.hpp"
 #include "punctual/gateway/stored_messages.hpp"
+#include "punctual/migration/store_notes.hpp"
 #include "punctual/wire/list_rules.hpp"
 
 namespace punctual {
@@ -18,16 +19,6 @@ constexpr const char* directory_note = "directory";
 constexpr const char* followed_note = "directory-followed";
 /// The last confirmed lists, while those in force are tentative.
 constexpr const char* confirmed_note = "directory-confirmed";
-
-/// Earlier releases kept no past but the flows' names.
-std::shared_ptr<const Directory> with_past_flows(std::shared_ptr<const Directory> directory, FlowNames names) {
-    for (const FlowEntry& flow : directory->flows) names.erase(flow.spec.id);
-    for (const RemovedFlow& flow : directory->past.flows) names.erase(flow.id);
-    if (names.empty()) return directory;
-    auto whole = std::make_shared<Directory>(*directory);
-    for (auto& [id, name] : names) whole->past.flows.push_back({id, std::move(name)});
-    return whole;
-}
 
 }  // namespace
 

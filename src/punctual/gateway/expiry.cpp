@@ -3,16 +3,13 @@
 #include <algorithm>
 
 #include "punctual/gateway/stored_format.hpp"
+#include "punctual/migration/store_notes.hpp"
 
 namespace punctual {
 namespace {
 
 constexpr const char* expiry_note = "expiry";
 constexpr const char* latest_note = "latest-trimmed";
-// A store of version 1 has these in place of the note "expiry".
-constexpr const char* horizon_note = "horizon";
-constexpr const char* ahead_note = "horizon-ahead";
-constexpr const char* age_note = "age";
 // Clocks that differ by less are merely out of step.
 constexpr Duration clock_slack = 1min;
 // Rows age a little faster than time passes, to make up for the time that the gateway was off. A clock that leaps
@@ -38,15 +35,13 @@ Expiry::Expiry(const Retention& retention, const Notes& found, Notes& changes)
         raise(latest_trimmed_, kept_.trimmed.horizon());
         return;
     }
-    kept_.age_clock = find_note<UtcTime>(found, age_note);
-    kept_.trimmed.for_good = find_note<UtcTime>(found, horizon_note);
-    kept_.trimmed.ahead = find_note<UtcTime>(found, ahead_note);
+    const ExpiryOfVersion1 old = expiry_of_version_1(found);
+    kept_ = {old.age_clock, old.trimmed};
     if (is_damaged(found)) save();
 }
 
 bool Expiry::is_damaged(const Notes& found) {
-    if (found.contains(expiry_note)) return is_damaged_note(found, expiry_note);
-    return is_damaged_note(found, horizon_note) || is_damaged_note(found, ahead_note);
+    return found.contains(expiry_note) ? is_damaged_note(found, expiry_note) : expiry_of_version_1(found).is_damaged;
 }
 
 void Expiry::tick(Instant now, UtcTime utc, std::optional<Duration> error, const SegmentIndex& index,

@@ -5,7 +5,8 @@
 #include <algorithm>
 
 #include "punctual/core/membership.hpp"
-#include "punctual/gateway/adoption.hpp"
+#include "punctual/migration/adoption.hpp"
+#include "punctual/migration/store_notes.hpp"
 
 namespace punctual {
 namespace {
@@ -22,12 +23,6 @@ constexpr Duration longest_travel = 2s;
 constexpr Duration offer_life = 6s;
 constexpr UtcTime the_beginning{};
 constexpr wire::TimeSpan all_time{the_beginning, UtcTime::max()};
-
-bool predates_enrolment(const Notes& notes) {
-    constexpr std::uint8_t version_with_enrolment = 4;
-    const auto note = notes.find(stores_note);
-    return note != notes.end() && open_record(note->second) && note->second[0] < version_with_enrolment;
-}
 
 std::string to_text(UtcTime time) {
     if (time == the_beginning) return "the beginning";
@@ -70,7 +65,8 @@ StoreTracker::StoreTracker(Instant now, const GatewayConfig& config, const Direc
     set_directory(directory);
     open(config, directory, notes);
     if (enrolment_.empty() && kept_.born_whole && kept_.doubt.blank) enrolment_.found();
-    if (enrolment_.empty() && (kept_.born_whole || predates_enrolment(notes))) enrolment_.adopt(kept_.table);
+    if (enrolment_.empty() && (kept_.born_whole || predates_enrolment(notes, stores_note)))
+        enrolment_.adopt(kept_.table);
     // A mark of another store may have come with files that were copied over the folder.
     const auto left = from_note<wire::StoreMark>(log_.witness_at_start());
     if (left && left->store == kept_.id) check(*left);

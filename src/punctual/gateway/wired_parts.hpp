@@ -16,7 +16,6 @@
 #include "punctual/gateway/flow_notes.hpp"
 #include "punctual/gateway/grant_book.hpp"
 #include "punctual/gateway/history_scanner.hpp"
-#include "punctual/gateway/kinship.hpp"
 #include "punctual/gateway/lists_exchange.hpp"
 #include "punctual/gateway/mesh_peers.hpp"
 #include "punctual/gateway/renewals.hpp"
@@ -27,6 +26,7 @@
 #include "punctual/gateway/serving.hpp"
 #include "punctual/gateway/silent_controllers.hpp"
 #include "punctual/gateway/wired_side.hpp"
+#include "punctual/migration/kinship.hpp"
 
 namespace punctual {
 

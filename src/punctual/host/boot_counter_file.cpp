@@ -8,6 +8,7 @@
 #include <charconv>
 
 #include "punctual/host/log_line.hpp"
+#include "punctual/migration/fence_files.hpp"
 
 namespace punctual::host {
 namespace {
@@ -54,23 +55,7 @@ std::pair<std::uint64_t, Fences> read_counter(const std::filesystem::path& path)
     throw std::runtime_error(fmt::format("{} is damaged, or is not a boot counter of this version", path.string()));
 }
 
-/// Releases up to 0.2.0 kept each fence in a file of its own, which a loss of power could leave blank.
-Serial read_fence_file(const std::filesystem::path& path) {
-    constexpr std::string_view heading = "punctual fence 1: ";
-    const std::string text = std::filesystem::exists(path) ? net::read_file(path) : "";
-    if (text.find_first_not_of('\0') == std::string::npos) return 0;
-    const Serial serial = number_at(text, heading.size());
-    if (text == fmt::format("{}{:020}\n", heading, serial) || text == fmt::format("{}{}\n", heading, serial))
-        return serial;
-    throw std::runtime_error(fmt::format(
-        "{} is damaged: stop every controller but the one that is to have this valve, and delete it", path.string()));
-}
-
 std::filesystem::path note_path(std::filesystem::path counter) { return counter.replace_extension(".note"); }
-
-std::filesystem::path fence_path(std::filesystem::path counter, FlowId flow) {
-    return counter.replace_extension(fmt::format(".{}.fence", number(flow)));
-}
 
 /// A line that differs for each start of each machine.
 std::string machine_start() { return net::read_file("/proc/sys/kernel/random/boot_id"); }

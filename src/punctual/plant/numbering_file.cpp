@@ -4,6 +4,7 @@
 #include <boost/algorithm/hex.hpp>
 #include <nlohmann/json.hpp>
 
+#include "punctual/migration/numbering_json.hpp"
 #include "punctual/plant/mistakes.hpp"
 #include "punctual/plant/numbering.hpp"
 #include "punctual/plant/plant.hpp"
@@ -50,16 +51,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Numbering, directory, addresses, flows, loops
 
 namespace {
 
-/// 3 has no `membership`, `band` or `instruments`, and 4 no `unlabelled` or `last_rows`.
 constexpr int format_version = 5;
-
-void upgrade_from_2(nlohmann::json& json) {
-    // Files of the first release have none.
-    json.at("directory").emplace("ranges", nlohmann::json::array());
-    for (nlohmann::json& hardware : json.at("hardware"))
-        hardware["count"] = hardware.at("listed").get<std::uint32_t>() + hardware.at("returns").get<std::uint32_t>();
-    json["format"] = 3;
-}
 
 /// Changes every key and string.
 nlohmann::json with_texts(const nlohmann::json& json,
@@ -113,8 +105,7 @@ Numbering parse_numbering(std::string_view text, const std::string& source) {
         auto json = nlohmann::json::parse(text);
         if (json.contains("in_hex"))
             json = with_texts(json["in_hex"], [](const std::string& each) { return boost::algorithm::unhex(each); });
-        if (json.at("format") == 2) upgrade_from_2(json);
-        if (json.at("format") == 3 || json.at("format") == 4) json["format"] = format_version;
+        upgrade_numbering(json);
         if (json.at("format") != format_version) {
             throw BadInput(fmt::format("{}: has format {}, but this version of Punctual reads format {}", source,
                                        json.at("format").dump(), format_version));

@@ -2,6 +2,7 @@
 
 #include "punctual/controller/flow_table.hpp"
 #include "punctual/controller/history/history_reader.hpp"
+#include "punctual/migration/exit_dating.hpp"
 
 namespace punctual::control {
 
@@ -15,15 +16,11 @@ public:
     void beat();
 
 private:
-    /// Dates the exit of a controller of 0.2.0 by the first reading that it was not handed, of its fastest flow.
-    void date_an_exit();
-
     Surroundings& around_;
     FlowTable& flows_;
     HistoryReader& history_;
     std::size_t under_way_ = 0;
-    Instant next_dating_ = long_ago;
-    Duration dating_wait_ = 1s;  ///< It doubles with each try, since each reads all of a flow's rows.
+    ExitDating exit_dating_{around_, flows_, history_};
 };
 
 }  // namespace punctual::control

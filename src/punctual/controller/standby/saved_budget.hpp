@@ -90,7 +90,17 @@ struct SavedBudget {
     }
 };
 
-/// Reads formats 3 to 6 too. Nothing if it is malformed or of another format.
+/// Nothing unless the checkpoint decodes as that format, whose first field is its version.
+template <class Format>
+std::optional<Format> read_as(const wire::Checkpoint& checkpoint) {
+    Format read;
+    if (checkpoint.state.empty() || checkpoint.state.front() != read.version) return std::nullopt;
+    codec::Decoder decoder(view(checkpoint.state));
+    decoder.take(read);
+    return decoder.ok() ? std::optional(read) : std::nullopt;
+}
+
+/// Reads earlier formats too. Nothing if it is malformed or of an unknown format.
 std::optional<SavedBudget> saved_in(const wire::Checkpoint& checkpoint);
 
 /// How many messages are sure to have been sent from one serial to another. Across a restart, serials don't say.

@@ -5,10 +5,10 @@
 
 #include "punctual/core/lineage.hpp"
 #include "punctual/gateway/directory_keeper.hpp"
-#include "punctual/gateway/kinship.hpp"
 #include "punctual/gateway/store_tracker.hpp"
 #include "punctual/gateway/stored_format.hpp"
 #include "punctual/host/boot_counter_file.hpp"
+#include "punctual/migration/kinship.hpp"
 #include "punctual/plant/plant.hpp"
 
 namespace punctual::live {

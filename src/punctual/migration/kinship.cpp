@@ -1,4 +1,4 @@
-#include "punctual/gateway/kinship.hpp"
+#include "punctual/migration/kinship.hpp"
 
 #include <fmt/format.h>
 

@@ -8,8 +8,8 @@
 
 namespace punctual::client {
 
-/// Controllers of the release before this one kept their unconfirmed changes of state in `.unsent` files in their
-/// folder. The first controller that finds such files stores their rows, and removes them.
+/// Controllers of 0.3.0, revised, kept their unconfirmed changes of state in `.unsent` files in their folder. The first
+/// controller that finds such files stores their rows, and removes them.
 class UnsentFiles {
 public:
     /// Finds none unless the client `writes_history`.

@@ -1,4 +1,4 @@
-#include "punctual/gateway/adoption.hpp"
+#include "punctual/migration/adoption.hpp"
 
 #include <algorithm>
 #include <set>

@@ -1,4 +1,4 @@
-#include "punctual/client/unsent_file.hpp"
+#include "punctual/migration/unsent_files.hpp"
 
 #include "punctual/client/plant_tag.hpp"
 #include "punctual/host/setup_file.hpp"
