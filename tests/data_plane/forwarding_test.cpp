@@ -31,11 +31,11 @@ TEST_P(AtEveryHop, AReadingThatNoBoundFitsIsCountedAndTakesSpareRoom) {
 
 TEST_P(AtEveryHop, AReadingThatNoBoundFitsTakesOnlyRoomThatNoBoundNeeds) {
     /// The shares on time of one such reading, and of a dozen promised ones of a lesser flow that fill the frame.
-    const auto play = [](Duration lesser_deadline) {
+    const auto play = [](Duration lesser_deadline, bool with_it = true) {
         Rig rig(4);
         rig.start(chain().plan);
         run_to_tick(rig, 150);
-        rig.send(GetParam(), level, {.deadline = 26ms, .q_class = 3, .priority = 0});
+        if (with_it) rig.send(GetParam(), level, {.deadline = 26ms, .q_class = 3, .priority = 0});
         for (int count = 0; count < 12; ++count)
             rig.send(GetParam(), pressure, {.deadline = lesser_deadline, .q_class = 0, .priority = 3});
         rig.run_for(1s);
@@ -43,6 +43,9 @@ TEST_P(AtEveryHop, AReadingThatNoBoundFitsTakesOnlyRoomThatNoBoundNeeds) {
     };
     EXPECT_EQ(play(1s), std::pair(1.0, 1.0));
     EXPECT_EQ(play(80ms).first, 0);
+    EXPECT_EQ(play(85ms), std::pair(0.0, 1.0));
+    for (Duration deadline = 30ms; deadline < 140ms; deadline += 5ms)
+        EXPECT_EQ(play(deadline).second, play(deadline, false).second) << to_ms(deadline);
 }
 
 TEST_P(AtEveryHop, AReadingsRetryAsksItsBoundAgain) {

@@ -312,29 +312,50 @@ TEST(Directory, GatewaysWithoutAMajorityTakeNoChangeFromAController) {
     EXPECT_EQ(cluster[3].mesh_directory.version, 2);
 }
 
-TEST(Directory, EachGatewayFetchesAChangeOnce) {
-    Cluster cluster(12);
+/// Twelve gateways, and lists with many more devices than they have.
+struct LargeLists : ::testing::Test {
+    static constexpr std::uint16_t added = 2000;
+    static constexpr std::size_t gateways = 12;
+    /// So many have a change at once, as from `apply`.
+    static constexpr std::size_t told = 6;
+    /// One for each gateway, and one from each to the client.
+    static constexpr std::size_t most_copies = 2 * gateways;
+
+    LargeLists() {
+        changed.version = 2;
+        for (std::uint16_t each = 0; each < added; ++each)
+            changed.devices.push_back({"a long name of a sensor " + std::to_string(each), Address(2000 + each)});
+    }
+
+    std::uint64_t bytes_to_spread_the_change() {
+        std::uint64_t sent = 0;
+        for (std::size_t gateway = 0; gateway < gateways; ++gateway)
+            sent -= cluster[gateway].counters().wire_bytes_sent;
+        for (std::size_t gateway = 0; gateway < told; ++gateway) cluster.propose(gateway, changed);
+        cluster.client_stopped = true;
+        cluster.run_for(100ms);
+        for (std::size_t gateway = 0; gateway < gateways; ++gateway) {
+            EXPECT_EQ(cluster[gateway].mesh_directory.version, changed.version);
+            sent += cluster[gateway].counters().wire_bytes_sent;
+        }
+        return sent;
+    }
+
+    Cluster cluster{gateways};
     Directory changed = cluster.directory;
-    changed.version = 2;
-    for (std::uint16_t added = 0; added < 2000; ++added)
-        changed.devices.push_back({"a long name of a sensor " + std::to_string(added), Address(2000 + added)});
+};
+
+TEST_F(LargeLists, EachGatewayFetchesAChangeOnce) {
     cluster.propose(0, changed);
     cluster.run_for(10s);
-    // The audit trail gets the rows that differ, which are few of a large plant's.
     changed.version = 3;
     changed.flows[0].spec.q = 0.9;
-    std::uint64_t sent = 0;
-    for (std::size_t gateway = 0; gateway < 12; ++gateway) sent -= cluster[gateway].counters().wire_bytes_sent;
-    // Half of them have it at once, as from `apply`.
-    for (std::size_t gateway = 0; gateway < 6; ++gateway) cluster.propose(gateway, changed);
-    cluster.client_stopped = true;
-    cluster.run_for(100ms);
-    for (std::size_t gateway = 0; gateway < 12; ++gateway) {
-        EXPECT_EQ(cluster[gateway].mesh_directory.version, 3);
-        sent += cluster[gateway].counters().wire_bytes_sent;
-    }
-    // Twelve copies go to the client.
-    EXPECT_LE(sent / encoded(changed).size(), 12 + 12);
+    EXPECT_LE(bytes_to_spread_the_change() / encoded(changed).size(), most_copies);
+}
+
+TEST_F(LargeLists, EachGatewayThatIsToldOfAChangeSendsItsRowsOfTheAuditTrailOnce) {
+    constexpr std::size_t row_bytes = 220;
+    EXPECT_LE(bytes_to_spread_the_change(), most_copies * encoded(changed).size() + told * added * row_bytes);
 }
 
 TEST(Directory, TwoChangesWithOneVersionEndTheSameEverywhere) {
