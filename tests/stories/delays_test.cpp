@@ -57,18 +57,26 @@ protected:
     double share_that_arrives(const FlowSpec& spec) {
         two_gateways();
         for (int i = 1; i < 8; ++i) repeater(i, 0);
-        const FlowId slow = flow(8, 0, spec);
+        slow = flow(8, 0, spec);
         const Duration last = 60s + 30 * spec.period;
         begin(last + 4s);
         run_until(last + 1s);
         return arrived(slow, 60s, last);
     }
+
+    FlowId slow{};
 };
 
 TEST_F(SlowFlow, OfReadingsIsNotDroppedForDoubtOfClocks) {
     hardware().clock_ppm = 200;
-    expect_on_most_seeds(share_that_arrives({.period = 20s, .deadline = 55ms, .q = 0.9}), wrong_on_8_in_100,
-                         {.right = testing::Gt(0.8), .at_worst = testing::Gt(0.6), .mean = testing::Ge(0.87)});
+    expect_on_most_seeds(share_that_arrives({.period = 20s, .deadline = 55ms, .q = 0.9}), {.seeds = 12},
+                         {.right = testing::Gt(0.9), .at_worst = testing::Gt(0.9)});
+    const auto is_promised = [&](const swarm::Ledger::Message& message) {
+        return static_cast<bool>(held(slow, message.sent.time_since_epoch(), message.sent.time_since_epoch()));
+    };
+    // Its reports of a doubt must not raise its bound, or the doubt would last.
+    expect_on_most_seeds(static_cast<double>(std::ranges::count_if(messages(slow), is_promised)), wrong_on_1_in_100,
+                         {.right = testing::Ge(20), .at_worst = testing::Ge(10), .mean = testing::Ge(27)});
 }
 
 TEST_F(SlowFlow, OfCommandsIsNotDroppedForDoubtOfClocks) {

@@ -30,6 +30,8 @@ constexpr Duration bare_gap = 625ms;
 static_assert(bare_gap > Occasions::most_gain);
 constexpr Duration shed_silence = 5s;
 constexpr Duration shortest_report_gap = 200ms;
+/// A report that goes this long after a reading seldom catches up with it.
+constexpr Duration readings_lead = 100ms;
 constexpr std::uint8_t watchdog_repeats = 2;
 
 }  // namespace
@@ -123,12 +125,23 @@ bool Reporter::joins_roll(Instant now, Instant expected) const {
     return !proves_itself && !too_early && now > proved_at_ && heartbeat_due() < now + timing::heartbeat_gap;
 }
 
+bool Reporter::joins_reading(Instant now) {
+    if (!wants_company(now)) return false;
+    // A report more than doubles the frame, which then misses the next window at every hop.
+    if (!routine_ || !is_slow_and_hurried() || told_meaning_ != meaning_) return true;
+    routine_ = false;
+    report_at_ = now + readings_lead;
+    return false;
+}
+
+bool Reporter::is_slow_and_hurried() const {
+    return flow_.direction == Direction::up && flow_.period > timing::heartbeat_gap && flow_.deadline <= hurry_time;
+}
+
 Haste Reporter::haste(Verdict verdict) const {
     if (verdict != Verdict::fits) return {.urgent = verdict == Verdict::shed && silence_ != shed_silence};
     // A faster flow's own readings show each hop's lag in time.
-    const bool is_slow_sensor = flow_.direction == Direction::up && flow_.period > timing::heartbeat_gap;
-    return {
-        .urgent = urgent_, .close_clocks = is_slow_sensor && flow_.deadline <= hurry_time, .vital = is_vital(flow_)};
+    return {.urgent = urgent_, .close_clocks = is_slow_and_hurried(), .vital = is_vital(flow_)};
 }
 
 void Reporter::send_heartbeat(Instant now, Serial next_serial, ProofBody body, Haste siblings) {
@@ -148,6 +161,7 @@ void Reporter::send(Instant now, Serial next_serial, const std::optional<PathRep
     }
     first_reported_at_ = std::min(first_reported_at_, now);
     reported_at_ = now;
+    told_meaning_ = meaning_;
     routine_ = path->verdict != Verdict::over_rate && repeats_ == 0;
     if (repeats_ > 0) --repeats_;
     report_at_ = now + (routine_ ? draw_report_gap() : first_report_gap);

@@ -58,6 +58,8 @@ public:
 
     /// A routine report waits for a message of the flow, or takes the place of a heartbeat.
     [[nodiscard]] bool wants_company(Instant now) const { return now >= report_at_; }
+    /// Whether a report goes with the reading that has just been sent. If that one needs a short frame, it follows.
+    [[nodiscard]] bool joins_reading(Instant now);
     [[nodiscard]] Instant report_due() const { return routine_ ? never : report_at_; }
     [[nodiscard]] Instant due() const { return std::min(heartbeat_due(), report_due()); }
     [[nodiscard]] Instant heartbeat_due() const { return std::min(proved_at_ + silence_, follow_up_.latest); }
@@ -84,6 +86,7 @@ public:
     [[nodiscard]] Instant sent_at() const { return sent_at_; }
 
 private:
+    [[nodiscard]] bool is_slow_and_hurried() const;
     /// Until the next routine report.
     Duration draw_report_gap();
     std::uint8_t take_beat(Instant now, const Occasions& occasions, bool is_heartbeat);
@@ -117,6 +120,7 @@ private:
     bool urgent_ = false;
     bool routine_ = false;
     Meaning meaning_ = Meaning::bare_float;
+    Meaning told_meaning_ = Meaning::bare_float;
     std::optional<Duration> watchdog_;
     std::uint8_t repeats_ = 0;  ///< Reports that are to follow the next one soon, since that may be lost.
     Verdict told_verdict_ = Verdict::fits;

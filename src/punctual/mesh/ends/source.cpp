@@ -208,7 +208,7 @@ void Source::send(Instant now, const Payload& payload) {
     reading.brief = kind == Kind::reading && steady_readings_ == readings_before_brief &&
                     life() <= brief_life_periods * flow_.min_period;
     context_.carrier.submit(now, reading);
-    if (reporter_.wants_company(now)) report(now, path_);
+    if (reporter_.joins_reading(now)) report(now, path_);
 }
 
 void Source::on_grant(Instant now, const Grant& grant) {

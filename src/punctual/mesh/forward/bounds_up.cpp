@@ -20,6 +20,13 @@ constexpr double trusted_share = 0.8;
 /// A link that fails more than this is to blame for a bound that does not fit.
 constexpr double weak_success = 0.8;
 
+/// A report is that long. Its frame misses windows that a reading makes, so its delay says nothing of a reading's. A
+/// sensor in doubt repeats its report, and on a quiet path the doubt would feed itself.
+bool is_long_proof(const Message& message) {
+    constexpr std::size_t most_short_bytes = 16;
+    return message.kind == Kind::proof && message.payload.size() > most_short_bytes;
+}
+
 double planned_success(const Link& link) {
     float best = 0;
     for (const Appointment& appointment : link.appointments) {
@@ -102,7 +109,7 @@ void BoundsUp::measure(Instant now, Queued& item, Duration excess, float share) 
 }
 
 void BoundsUp::add_sample(Instant now, const Queued& item, Duration excess, float weight) {
-    if (weight <= 0 || hops_.empty()) return;
+    if (weight <= 0 || hops_.empty() || is_long_proof(item.message)) return;
     settled_at_ = std::min(settled_at_, now + settling_cycles * clock_.timing.cycle());
     if (now < settled_at_) return;
     hops_[place_of(item.first_tried)].meter.add(now, excess - rounded_ticks * clock_.timing.tick, weight);
