@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 #include <cmath>
 
+extern int K[64];
 namespace punctual::mesh {
 namespace {
 
@@ -96,7 +97,7 @@ private:
             const double in_hand = item.from == broadcast ? fitted_.slack_in_hand : fitted_.relay_slack_in_hand;
             ++load->count;
             load->bits += item.bits;
-            load->risk += growth(in_hand - ticks_until(command.heading.latest));
+            load->risk += (K[19] ? item.unmeasured : 1) * growth(in_hand - ticks_until(command.heading.latest));
         }
         return loads;
     }
