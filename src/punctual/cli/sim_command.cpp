@@ -1,8 +1,4 @@
 #include <fmt/format.h>
-#include <iostream>
-#include <sstream>
-#include <unistd.h>
-#include <sys/wait.h>
 
 #include "punctual/cli/area_runs.hpp"
 #include "punctual/cli/command.hpp"
@@ -15,7 +11,6 @@
 #include "punctual/sim/progress.hpp"
 #include "punctual/sim/relay_trace.hpp"
 
-extern int K[64];
 namespace punctual::cli {
 namespace {
 
@@ -52,7 +47,7 @@ public:
     }
 
     ExitStatus run() override {
-        mesh::Fitted fitted = take_fitted(options_.plant.overrides);
+        const mesh::Fitted fitted = take_fitted(options_.plant.overrides);
         sim::Cores spare(jobs_ - 1);
         const sim::Options options{.fitted = &fitted, .spare_cores = &spare};
         const Report report = is_complex(options_.plant.folder) ? play_complex(options) : play_plant(options);
@@ -62,7 +57,7 @@ public:
 
 private:
     [[nodiscard]] Report play_plant(sim::Options options) const {
-        const auto* fit = options.fitted; const Plant plant = options_.plant.load();
+        const Plant plant = options_.plant.load();
         sim::prefer_huge_pages(plant.directory.devices.size());
         options.record = options_.record;
         for (const std::string& name : forced_) {
@@ -77,29 +72,6 @@ private:
         sim::Simulation simulation(plant, std::move(scenario), std::move(options));
         busy.reset();
         if (!traced_.empty()) trace.start(simulation);
-        if (const char* at = getenv("FORK_AT")) {
-            simulation.run_until(TrueTime{std::chrono::seconds(atoi(at))});
-            std::string line;
-            while (std::getline(std::cin, line)) {
-                fflush(stdout);
-                if (fork() == 0) {
-                    std::istringstream words(line);
-                    for (std::string w; words >> w;) {
-                        if (w[0] == 'K') K[atoi(w.c_str() + 1)] = 1; else const_cast<mesh::Fitted*>(fit)->set(w);
-                    }
-                    simulation.run_until(TrueTime{simulation.scenario().duration});
-                    std::string json = simulation.finish().json;
-                    std::erase(json, '\n');
-                    fmt::print("{}\n", json);
-                    fflush(stdout);
-                    _exit(0);
-                }
-                int status; wait(&status);
-                if (status != 0) fmt::print("{{}}\n");
-                fflush(stdout);
-            }
-            _exit(0);
-        }
         sim::run_with_progress(std::array{&simulation}, TrueTime{simulation.scenario().duration});
         busy.emplace("Judging the run", plant);
         Report report = simulation.finish();

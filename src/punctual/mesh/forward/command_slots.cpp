@@ -3,7 +3,6 @@
 #include <boost/container/small_vector.hpp>
 #include <cmath>
 
-extern int K[64];
 namespace punctual::mesh {
 namespace {
 
@@ -97,7 +96,7 @@ private:
             const double in_hand = item.from == broadcast ? fitted_.slack_in_hand : fitted_.relay_slack_in_hand;
             ++load->count;
             load->bits += item.bits;
-            load->risk += (K[19] ? item.unmeasured : 1) * growth(in_hand - ticks_until(command.heading.latest));
+            load->risk += growth(in_hand - ticks_until(command.heading.latest));
         }
         return loads;
     }

@@ -4,7 +4,6 @@
 
 #include "punctual/mesh/forward/ways_up.hpp"
 
-extern int K[64];
 namespace punctual::mesh {
 namespace {
 
@@ -30,7 +29,7 @@ constexpr int ticks_to_pass_on = 20;
 /// More commands than this share frames on their way on.
 constexpr int most_frames_onward = 3;
 /// What a command that goes at once takes for a hop, with the wait for a window. With less time it has little hope.
-#define usual_slots_for_a_hop (K[21] ? 0.0 : 1.5)
+constexpr double usual_slots_for_a_hop = 1.5;
 /// After a try on a broken link. With none, dead valves cost a sound one behind the same relays its promise.
 constexpr int spare_pause_cycles = 2;
 
@@ -346,7 +345,6 @@ void Downward::on_try(Instant now, const Slot& slot, bool delivered) {
         measure(now, link, item, slot.first_bit, arrived);
     }
     if (!delivered) {
-        if (K[20] && link.failures() == 1) link.busy_until = std::max(link.busy_until, now + (clock_.timing.slot_ticks(usual_body_bytes) + ticks_to_pass_on) * clock_.timing.tick / 2);
         if (link.is_broken()) spare_pauses_[link.plan.neighbour] = now + spare_pause_cycles * clock_.timing.cycle();
         return;
     }
@@ -465,4 +463,3 @@ std::optional<Downward::Assessment> Downward::assess(Instant now, const FlowSpec
 }
 
 }  // namespace punctual::mesh
-#undef usual_slots_for_a_hop

@@ -3,7 +3,6 @@
 #include "punctual/mesh/frame/traffic_share.hpp"
 #include "punctual/mesh/plan/crowd.hpp"
 
-extern int K[64];
 namespace punctual::mesh {
 namespace {
 
@@ -340,7 +339,7 @@ void Sender::send(Instant now, const Slot& slot) {
     }
     sent.channel = channel.channel;
     Transmission transmission{.channel = channel.channel,
-                              .power_dbm = link.failures() >= (K[0] ? 4 : failures_for_full_power)
+                              .power_dbm = link.failures() >= failures_for_full_power
                                                ? full_power_dbm_
                                                : static_cast<float>(channel.power_dbm),
                               .wants_ack = true,
@@ -507,4 +506,3 @@ void Sender::tell_watch(Instant now, const Try& ended, bool delivered) {
 }
 
 }  // namespace punctual::mesh
-int K[64];

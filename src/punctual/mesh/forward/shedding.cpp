@@ -4,15 +4,14 @@
 #include <cmath>
 #include <utility>
 
-extern int K[64];
 namespace punctual::mesh {
 namespace {
 
 /// The share of its capacity that a hop fills. The rest drains the backlog that a failed try leaves. More would shed
 /// fewer flows, and cost the relay's valves commands (journal/mesh-even-loss.md).
-#define full (K[2] ? 0.99 : 0.92)
+constexpr double full = 0.92;
 /// It takes ranks back only up to this share, so that chance does not move the level.
-#define roomy (K[2] ? 0.92 : 0.85)
+constexpr double roomy = 0.85;
 constexpr double crowded = 0.5;
 /// No queue can hold a burst of this much, so it is shed at once.
 constexpr double flooded = 1.4;
@@ -26,18 +25,18 @@ constexpr double flood_gain = 0.8;
 /// An overload that is over sooner is a fade, or a burst that the queue can hold.
 constexpr Duration time_to_shed = 700ms;
 /// Ranks in excess are not shed while they lose less than this share of the capacity.
-#define tolerated_loss (K[5] ? 0.1 : 0.02)
+constexpr double tolerated_loss = 0.02;
 /// Short deadlines can't bear the queues of a hop that is nearly full. While the ranks that fit lose more than this
 /// share of the capacity, each second takes the surplus off it, down to `least_timely_share`. Further shedding would
 /// hardly shorten a queue.
 constexpr double tolerated_lateness = 0.015;
-#define least_timely_share (K[3] ? 0.9 : 0.6)
+constexpr double least_timely_share = 0.6;
 constexpr Duration time_to_recover = 1s;
 /// For a higher level to reach a source, and for its readings to come again.
 constexpr Duration time_to_return = 3s;
 /// What is shed can't be seen, and may have calmed down. An idle hop forgets it in about this time, and a full one
 /// never. Forgetting sooner would try flows in vain more often.
-#define shed_memory (K[4] ? Duration(1s) : Duration(3s))
+constexpr Duration shed_memory = 3s;
 
 /// They take 12 KiB. Further ranks are counted with the next that is listed.
 constexpr std::size_t most_demands = 512;
@@ -133,8 +132,3 @@ void Shedding::review(Duration elapsed, double capacity, FlowRank obeyed) {
 }
 
 }  // namespace punctual::mesh
-#undef full
-#undef roomy
-#undef tolerated_loss
-#undef least_timely_share
-#undef shed_memory

@@ -4,7 +4,6 @@
 
 #include "punctual/mesh/link/acknowledger.hpp"
 
-extern int K[64];
 namespace punctual::mesh {
 namespace {
 
@@ -13,13 +12,13 @@ constexpr Duration least_outage = 1s;
 /// News older than this ends a rest.
 constexpr Duration stale_news = 1s;
 /// The windows that a device with a working appointment takes in a cycle. More would crowd out the leaves.
-#define most_spills (K[8] ? 99 : 2)
+constexpr int most_spills = 2;
 /// A backlog of so many cycles' appointments does not drain by itself.
 constexpr int swamping_cycles = 3;
 /// A reading that has so many cycles to spare is in no hurry: its path will hardly fail that often.
 constexpr int spare_cycles = 3;
 /// A receipt or proof that is so many cycles behind its turn can wait no longer.
-#define overdue_cycles (K[9] ? 3 : 6)
+constexpr int overdue_cycles = 6;
 /// A frame with so many messages shows how well they share their headers and tags.
 constexpr std::size_t telling_messages = 4;
 /// On so few, most tries that fail have collided, which is a lack of room too (journal/mesh-small-plants.md).
@@ -135,22 +134,22 @@ Upward::Spill Upward::first_to_spill(Instant now, const Option& appointment) con
     // valves of an overloaded hall an eighth of their share, so only a reading that would be late may go.
     const bool is_ample = ways_.has_ample_windows();
     const double waiting = waiting_bits();
-    const bool has_backlog = (is_ample || K[24]) && waiting > bits_per_cycle();
+    const bool has_backlog = is_ample && waiting > bits_per_cycle();
     // A retry keeps time in hand. A wait of a cycle would also raise every bound behind this hop.
-    const bool retries_at_once = K[17] || is_ample || !shedding_.is_crowded();
+    const bool retries_at_once = is_ample || !shedding_.is_crowded();
     double ahead = 0;
     Spill first;
     Tier first_tier = Tier::hopeless;
     for (const Queued& item : queue_.items()) {
         if (!needs_room(item)) continue;
         const bool is_last = goes_last(now, item);
-        if (is_last && ((!is_ample && !(K[18] && !item.message.is_spare())) || item.rank > level(now) || (item.message.is_spare() && is_crowded()))) continue;
+        if (is_last && (!is_ample || item.rank > level(now) || (item.message.is_spare() && is_crowded()))) continue;
         const Duration wait =
             static_cast<int>((is_last ? waiting - item.bits : ahead) / bits_per_cycle()) * clock_.timing.cycle();
         ahead += is_last ? 0 : item.bits;
-        const bool retries = retries_at_once && (item.tries > 0 || (K[23] && item.crowded_out)) && item.message.has_deadline();
-        const Duration in_hand = retries ? (K[12] ? 1 : spare_cycles) * clock_.timing.cycle() : 0us;
-        const bool can_wait = !has_backlog && !(retries && is_ample && !K[13]) && appointment.fits(item, wait + in_hand);
+        const bool retries = retries_at_once && item.tries > 0 && item.message.has_deadline();
+        const Duration in_hand = retries ? spare_cycles * clock_.timing.cycle() : 0us;
+        const bool can_wait = !has_backlog && !(retries && is_ample) && appointment.fits(item, wait + in_hand);
         if (can_wait || backoff(now).open_at(is_last ? last_rank : item.rank) > now) continue;
         const Spill spill{&item, appointment.arrival(item) + wait};
         if (windows_.empty() || (!is_last && a_window_fits(item))) return spill;
@@ -290,9 +289,9 @@ Upward::Precedence Upward::precedence(Instant now, const Option& here, const Que
                                                         : Precedence{Tier::fitting, 0};
     }
     // It may give way for as long as the backlog lasts, and keeps a cycle in hand.
-    if (fits && !here.fits(item, std::max(backlog, cycle) + (K[15] ? 0us : cycle))) return {Tier::needed, of_class};
-    if (slack < 0us) return {K[11] && slack > -cycle / 3 ? Tier::urgent : Tier::unfit, of_class};
-    return slack < backlog + spare_cycles * cycle ? Precedence{K[16] && item.unmeasured < 0.4 ? Tier::fitting : Tier::urgent, of_class} : Precedence{Tier::fitting, 0};
+    if (fits && !here.fits(item, std::max(backlog, cycle) + cycle)) return {Tier::needed, of_class};
+    if (slack < 0us) return {Tier::unfit, of_class};
+    return slack < backlog + spare_cycles * cycle ? Precedence{Tier::urgent, of_class} : Precedence{Tier::fitting, 0};
 }
 
 void Upward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& parcels, const HopWatch& watch) {
@@ -420,12 +419,12 @@ void Upward::on_try(Instant now, const Slot& slot, bool delivered) {
         if (item.deliveries == 0) shedding_.on_carried(item.bits);
         if (slot.link->plan.gateway) merging_.on_taken(now, slot.link->plan.neighbour, item.message);
     }
-    if ((had_messages && !(K[14] && ways_.appointed() != nullptr && ways_.works(now, *ways_.appointed()))) || slot.appointed) ways_.success += fitted_.learning_rate * ((delivered ? 1 : 0) - ways_.success);
+    if (had_messages || slot.appointed) ways_.success += fitted_.learning_rate * ((delivered ? 1 : 0) - ways_.success);
     if (slot.appointed) {
         missed_appointment_ = !delivered;
         appointed_success_ += fitted_.learning_rate * ((delivered ? 1 : 0) - appointed_success_);
     } else if (had_messages) {
-        const double usual = K[10] ? slot.link->usual_success() : !is_turn_of_all(slot) && ways_.has_ample_windows() ? appointed_success_ : 1;
+        const double usual = !is_turn_of_all(slot) && ways_.has_ample_windows() ? appointed_success_ : 1;
         (is_turn_of_all(slot) || is_swamped_ ? backoff_ : spill_backoff_).on_try(now, delivered, usual);
         spills_ = std::exchange(spill_cycle_, slot.cycle) == slot.cycle ? spills_ + 1 : 1;
     }
@@ -520,5 +519,3 @@ std::optional<PathReport> Upward::assess(Instant now, const FlowSpec& flow, cons
 }
 
 }  // namespace punctual::mesh
-#undef most_spills
-#undef overdue_cycles

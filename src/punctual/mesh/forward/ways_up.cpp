@@ -4,7 +4,6 @@
 
 #include "punctual/mesh/link/acknowledger.hpp"
 
-extern int K[64];
 namespace punctual::mesh {
 namespace {
 
@@ -64,8 +63,7 @@ void WaysUp::set_links(std::span<LinkState> links) {
             capacity_ += room_in(appointed() ? 0 : window.clear_bytes);
         // Windows overlap, and others send in them too. So only one is counted on.
         const bool has_reserve = appointed() != nullptr && link.windows.size() >= ample_windows;
-        any_reserve_ = appointed() != nullptr && !link.windows.empty() ? room_in(std::ranges::max(link.windows, {}, &LinkState::WindowState::clear_bytes).clear_bytes) : 0;
- reserve_ = has_reserve
+        reserve_ = has_reserve
                        ? room_in(std::ranges::max(link.windows, {}, &LinkState::WindowState::clear_bytes).clear_bytes)
                        : 0;
     }

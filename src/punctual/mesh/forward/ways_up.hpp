@@ -4,7 +4,6 @@
 
 #include "punctual/mesh/access/slot.hpp"
 
-extern int K[64];
 namespace punctual::mesh {
 
 /// What a hop costs a message of its time left, beyond the time that passes: rounding, and doubt of the far clock.
@@ -33,8 +32,8 @@ public:
     /// The bits that the parent's slots hold in a cycle.
     [[nodiscard]] double capacity() const { return capacity_; }
     /// What windows add to that, for a link that has appointments.
-    [[nodiscard]] double reserve() const { return K[6] ? any_reserve_ : reserve_; }
-    [[nodiscard]] bool has_ample_windows() const { return (K[7] ? any_reserve_ : reserve_) > 0; }
+    [[nodiscard]] double reserve() const { return reserve_; }
+    [[nodiscard]] bool has_ample_windows() const { return reserve_ > 0; }
 
     [[nodiscard]] bool has_clock(Instant now, const LinkState& link) const;
     [[nodiscard]] static bool is_closed(Instant now, const LinkState& link);
@@ -58,7 +57,7 @@ private:
     const HopGuard& guard_;
     std::vector<Way> ways_;
     double capacity_ = 1;
-    double reserve_ = 0, any_reserve_ = 0;
+    double reserve_ = 0;
 };
 
 }  // namespace punctual::mesh

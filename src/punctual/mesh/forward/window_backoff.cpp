@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-extern int K[64];
 namespace punctual::mesh {
 namespace {
 
@@ -29,13 +28,13 @@ WindowBackoff::WindowBackoff(const SlotClock& clock, double least_success)
 void WindowBackoff::on_try(Instant now, bool delivered, double usual_success) {
     if (debt_ > 0) debt_ = std::max(0.0, debt_ - to_ms(now - tried_at_) / to_ms(cycle_) / longest_pause);
     debt_ =
-        std::clamp(debt_ + 2 * ((K[22] && least_success_ > 0.6 ? 0.65 : least_success_) * usual_success - (delivered ? 1 : 0)), 0.0, most_tolerated + doublings);
+        std::clamp(debt_ + 2 * (least_success_ * usual_success - (delivered ? 1 : 0)), 0.0, most_tolerated + doublings);
     tried_at_ = now;
 }
 
 Instant WindowBackoff::open_at(FlowRank rank) const {
     const double lesser = is_vital(rank) ? 0 : static_cast<double>(class_of(rank)) / last_class;
-    const double excess = debt_ - std::max(std::lerp(most_tolerated, 1, lesser) - lacking_channels_, 1.0) - (K[1] && lacking_channels_ == 0 ? 2 : 0);
+    const double excess = debt_ - std::max(std::lerp(most_tolerated, 1, lesser) - lacking_channels_, 1.0);
     if (excess <= 0) return Instant::min();
     const double longest = is_vital(rank) ? longest_vital_pause : longest_pause;
     return tried_at_ + scaled(cycle_, longest * std::exp2(std::min(excess - doublings, 0.0)));
