@@ -72,6 +72,18 @@ TEST_F(Links, BreakAfterThreeFailuresIfGoodAndAfterSixAtMost) {
     EXPECT_EQ(play(1, {}).breaks, 1);
 }
 
+TEST_F(Links, TakeFullPowerOnlyAfterMoreFailuresThanTheirUsualLossExplains) {
+    const auto failures_until_full_power = [&](double success) {
+        play(1000, {success, success, success});
+        play(1, {1, 1, 1});
+        while (!link.needs_full_power()) play(1, {});
+        EXPECT_FALSE(link.is_broken());
+        return link.failures();
+    };
+    EXPECT_EQ(failures_until_full_power(1), 2);
+    EXPECT_EQ(failures_until_full_power(0.7), 5);
+}
+
 TEST_F(Links, LearnNoUsualLossFromAnOutage) {
     play(1000, {1, 1, 1});
     play(1000, {});

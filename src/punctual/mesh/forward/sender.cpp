@@ -12,8 +12,6 @@ constexpr std::size_t gateway_scale = 16;
 constexpr std::size_t most_held_parcels = 16;
 /// That have been sent. A busy relay has no memory for more.
 constexpr std::size_t most_kept_messages = 16;
-/// After so many failures in a row, a frame goes at full power.
-constexpr int failures_for_full_power = 2;
 /// A wrong tag may be damage. So many in a row mean that the neighbour has restarted, or is frozen.
 constexpr int false_acks_to_forget = 3;
 /// For how long after a neighbour's word of damage its acknowledgements are distrusted.
@@ -338,12 +336,11 @@ void Sender::send(Instant now, const Slot& slot) {
         far_radio = link.plan.windows[slot.index].far_radio;
     }
     sent.channel = channel.channel;
-    Transmission transmission{.channel = channel.channel,
-                              .power_dbm = link.failures() >= failures_for_full_power
-                                               ? full_power_dbm_
-                                               : static_cast<float>(channel.power_dbm),
-                              .wants_ack = true,
-                              .at = slot.first_bit};
+    Transmission transmission{
+        .channel = channel.channel,
+        .power_dbm = link.needs_full_power() ? full_power_dbm_ : static_cast<float>(channel.power_dbm),
+        .wants_ack = true,
+        .at = slot.first_bit};
     guard_.seal(now, neighbour, data, transmission.frame);
     transmission.frame.destination = link.plan.gateway ? radio_address(*link.plan.gateway, far_radio) : neighbour;
     transmission.message_bytes = message_bytes(data, transmission.frame);

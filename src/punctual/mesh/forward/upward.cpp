@@ -422,9 +422,9 @@ void Upward::on_try(Instant now, const Slot& slot, bool delivered) {
     if (had_messages || slot.appointed) ways_.success += fitted_.learning_rate * ((delivered ? 1 : 0) - ways_.success);
     if (slot.appointed) {
         missed_appointment_ = !delivered;
-        appointed_success_ += fitted_.learning_rate * ((delivered ? 1 : 0) - appointed_success_);
     } else if (had_messages) {
-        const double usual = !is_turn_of_all(slot) && ways_.has_ample_windows() ? appointed_success_ : 1;
+        // Only a link with appointments has tries without rivals, and so can tell even loss from a crowd.
+        const double usual = is_turn_of_all(slot) ? 1 : ways_.appointed()->usual_success();
         (is_turn_of_all(slot) || is_swamped_ ? backoff_ : spill_backoff_).on_try(now, delivered, usual);
         spills_ = std::exchange(spill_cycle_, slot.cycle) == slot.cycle ? spills_ + 1 : 1;
     }

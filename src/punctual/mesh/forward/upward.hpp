@@ -129,7 +129,6 @@ private:
     double density_ = 1.2;
     Backlog left_over_;  ///< The most that has lately found an appointment full.
     Instant left_over_at_;
-    double appointed_success_ = 1;  ///< Of recent tries.
     bool missed_appointment_ = false;
     bool overflowed_ = false;
     /// Its backlog is so long that it needs windows as much as a device without an appointment does.

@@ -47,6 +47,9 @@ public:
     [[nodiscard]] float usual_success() const { return usual_success_; }
     [[nodiscard]] int failures() const { return failures_; }
     [[nodiscard]] bool is_broken() const { return failures_ >= breaks_at_; }
+    /// From its last try before it would break. Its usual loss explains a shorter run of failures, and there a louder
+    /// frame would only spoil others.
+    [[nodiscard]] bool needs_full_power() const { return failures_ + 1 >= breaks_at_; }
     /// When to find out whether a broken link has mended. The wait grows with each failure.
     [[nodiscard]] Instant retry_at() const { return retry_at_; }
     [[nodiscard]] Instant failing_since() const { return failing_since_; }
