@@ -80,6 +80,18 @@ TEST_P(OneWayLink, AValveTakesTheLongerWay) {
 
 INSTANTIATE_TEST_SUITE_P(EitherWay, OneWayLink, testing::Combine(testing::Bool(), testing::Values(0, 30)));
 
+/// The first patch tries the other gateway, and has to cross the dead link itself.
+TEST_F(Links, AValveThatHearsNeitherGatewayGetsItsSecondPatchAtOnce) {
+    two_gateways();
+    repeater(0.4, 0.9);
+    const FlowId valve = flow(0.8, 0, command);
+    begin(63s);
+    run_until(30s);
+    for (const std::size_t gateway : {0, 1}) dead.insert({gateway, device_of(valve)});
+    end();
+    EXPECT_GE(arrived(valve, 37500ms, 60s), 0.99);
+}
+
 /// The gateways' frames reach a relay only faintly, and from 30 s not at all on the channels that commands have taken.
 class DeafChannel : public Links {
 protected:

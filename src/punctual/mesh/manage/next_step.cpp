@@ -285,7 +285,10 @@ bool is_explained(Instant now, const PlantView& view, Address node, const Device
     const bool awaits_patch = other != nullptr && other->parent && other->assignment.patches && !view.holds(*other) &&
                               !has_ignored_its_part(now, view, neighbour) &&
                               view.health.of(neighbour).heard_at > now - change_explains;
-    return awaits_patch || is_changing_plans(neighbour) || is_changing_plans(node);
+    // In a small region, a patch arrives long before a loss is told, unless it has to cross the lost link itself.
+    const bool holds_patch_up = awaits_patch && other->parent == node && far_region &&
+                                is_small(view, view.deployment.layout().regions[*far_region]);
+    return (awaits_patch && !holds_patch_up) || is_changing_plans(neighbour) || is_changing_plans(node);
 }
 
 void discount(Instant now, const PlantView& view, std::vector<RadioReport>& survey, bool is_for_a_patch,
