@@ -194,6 +194,27 @@ TEST(ExtendPlan, ANewValveHangsOnAnotherNewcomerAndGetsItsRoute) {
     EXPECT_GE(link_down(plan[0], Address{1}).windows.size(), 6);
 }
 
+TEST(ExtendPlan, ADeviceThatMovesKeepsALostAlternateOnlyAsARescue) {
+    PlanningTask task = grid_task(5, 5, {0}, 2.3);
+    const Plan running = sound_plan(task);
+    const auto part = std::ranges::find_if(
+        running, [](const NodePlan& node) { return std::ranges::count(node.links, Use::alternate, &Link::use) > 0; });
+    ASSERT_NE(part, running.end());
+    const int device = number(part->node);
+    const std::vector<Link>& links = part->links;
+    const auto alternate = std::ranges::find(links, Use::alternate, &Link::use);
+    for (const Address lost : {links.front().neighbour, alternate->neighbour})
+        change_link(task, device, number(lost), [](HeardLink& link) { link.delivery = 0.05F; });
+
+    const Plan patched = mend_plan(task, running).result;
+    EXPECT_THAT(check_plan(task, patched), testing::IsEmpty());
+    std::set<Use> uses;
+    for (const Link& link : patched.at(device).links) {
+        if (link.neighbour == alternate->neighbour) uses.insert(link.use);
+    }
+    EXPECT_THAT(uses, testing::ElementsAre(Use::rescue));
+}
+
 TEST(Divide, MovesABorderToBalanceTheLoad) {
     PlanningTask task = grid_task(40, 30, {15 * 40 + 8, 15 * 40 + 31});
     for (FlowSpec& flow : task.flows) flow.period = flow.min_period = number(flow.device) % 40 < 20 ? 200ms : 250ms;

@@ -220,8 +220,10 @@ private:
         const RadioIndex parent = draft_.radios[device].way_up->to;
         for (const Link& old : running_.part(device).links) {
             const auto node = draft_.model.find(old.neighbour);
-            // A parent that it has left may well mend.
-            const bool is_rescue = old.use == Link::Use::rescue || old.use == Link::Use::parent;
+            // A parent that it has left may well mend, and so may a lost alternate, if it gets a new part anyway.
+            const bool is_given_up = old.use == Link::Use::alternate && node && running_.parent(device) != parent &&
+                                     is_lost(draft_.model, device, *node);
+            const bool is_rescue = old.use == Link::Use::rescue || old.use == Link::Use::parent || is_given_up;
             if ((!is_rescue && old.use != Link::Use::alternate) || !node || node == parent ||
                 !draft_.is_planned(*node) || !draft_.may_link(device, *node) || leads(*node, device, !is_rescue) ||
                 (is_rescue && !draft_.is_gateway(parent) && leads(*node, parent, false)))
