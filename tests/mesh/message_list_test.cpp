@@ -45,7 +45,7 @@ TEST(MessageLists, ComeBackAsSentAndGainNoTime) {
     for (int trial = 0; trial < 5000; ++trial) {
         DataFrame data{.list = {.last_hop = random.chance(0.5)}};
         Packer packer(data, random.below(max_body_bytes + 1));
-        while (!packer.is_full()) packer.add(draw_message(random, data.list.last_hop));
+        while (packer.may_hold(byte_bits * max_body_bytes)) packer.add(draw_message(random, data.list.last_hop));
         FrameBody body;
         BitWriter out(body);
         put_messages(out, data.list, {});
@@ -75,6 +75,20 @@ TEST(MessageLists, AFrameToAGatewayHoldsElevenReadingsOfMixedSizes) {
         reading.payload.resize(std::array{4, 9, 5, 6}.at(count % 4));
         EXPECT_TRUE(packer.add(reading)) << count;
     }
+}
+
+TEST(MessageLists, AShortMessageGetsTheRoomThatABacklogOfLongOnesLeaves) {
+    const auto reading = [](int flow, std::size_t payload_bytes) {
+        Message message{.flow = static_cast<FlowId>(flow)};
+        message.payload.resize(payload_bytes);
+        return message;
+    };
+    DataFrame data;
+    Packer packer(data, max_body_bytes);
+    for (int flow = 0; flow < 30; ++flow) EXPECT_EQ(packer.add(reading(flow, max_payload_bytes)), flow == 0);
+    EXPECT_FALSE(packer.may_hold(encoded_bits(reading(30, max_payload_bytes))));
+    EXPECT_TRUE(packer.may_hold(encoded_bits(reading(30, 5))));
+    EXPECT_TRUE(packer.add(reading(30, 5)));
 }
 
 }  // namespace

@@ -282,7 +282,7 @@ void Downward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& 
         }
         Message message = item->message;
         watch.stamp(now, message);
-        if (packer.is_full() || !packer.add(message)) continue;
+        if (!packer.may_hold(item->bits) || !packer.add(message)) continue;
         end_wait(*slot.link, *item, slot.first_bit);
         item->radio = slot.radio;
         item->tries = std::min<std::uint8_t>(item->tries, UINT8_MAX - 1) + 1;

@@ -6,7 +6,8 @@
 namespace punctual::mesh {
 namespace {
 
-/// A smaller message may fit where a larger did not. Each try costs a count of the whole frame.
+/// A message may fit by sharing its header, but each try costs a count of the whole frame. After so many in vain, only
+/// those are tried that fit without sharing.
 constexpr int most_refusals = 8;
 
 }  // namespace
@@ -23,7 +24,7 @@ bool Packer::add(const Message& message) {
     const bool merged = message.merged && std::ranges::none_of(messages, is_copy);
     const auto place = messages.insert(std::ranges::upper_bound(messages, order(message), {}, order), message);
     place->merged = merged;
-    if (encoded_bits(data_) <= room_) return true;
+    if (still_fits()) return true;
     messages.erase(place);
     ++refusals_;
     return false;
@@ -32,7 +33,7 @@ bool Packer::add(const Message& message) {
 bool Packer::add(const Parcel& parcel) {
     if (data_.parcels.size() == most_parcels) return false;
     data_.parcels.push_back(parcel);
-    if (encoded_bits(data_) <= room_) return true;
+    if (still_fits()) return true;
     data_.parcels.pop_back();
     return false;
 }
@@ -46,6 +47,14 @@ void Packer::part_tags_if_room() {
     for (Message* message : merged) message->merged = true;
 }
 
-bool Packer::is_full() const { return refusals_ >= most_refusals || data_.list.messages.size() == most_messages; }
+bool Packer::may_hold(std::size_t bits) const {
+    return data_.list.messages.size() < most_messages && (refusals_ < most_refusals || used_ + bits <= room_);
+}
+
+bool Packer::still_fits() {
+    const std::size_t bits = encoded_bits(data_);
+    if (bits <= room_) used_ = bits;
+    return bits <= room_;
+}
 
 }  // namespace punctual::mesh

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "punctual/mesh/frame/data_frame.hpp"
+#include "punctual/mesh/frame/sizes.hpp"
 
 namespace punctual::mesh {
 
@@ -17,14 +18,18 @@ public:
     /// A merged tag is lost as a whole if one of its parts is wrong, so it is used only where it saves a message.
     void part_tags_if_room();
 
-    /// No more is worth trying.
-    [[nodiscard]] bool is_full() const;
-    [[nodiscard]] bool has_lacked_room() const { return refusals_ > 0 || is_full(); }
+    /// Whether a message that takes so many bits by itself is worth trying.
+    [[nodiscard]] bool may_hold(std::size_t bits) const;
+    [[nodiscard]] bool has_lacked_room() const { return refusals_ > 0 || !may_hold(0); }
     [[nodiscard]] const DataFrame& data() const { return data_; }
 
 private:
+    /// Counts the frame with what has just been added.
+    bool still_fits();
+
     DataFrame& data_;
     std::size_t room_;
+    std::size_t used_ = data_overhead_bits;
     int refusals_ = 0;
 };
 

@@ -341,7 +341,8 @@ void Upward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& pa
     for (const auto& [precedence, item] : order) {
         const Tier tier = precedence.first;
         if (tier > Tier::fitting && !std::exchange(has_parcels, true)) parcels.pack(slot, packer);
-        if (packer.is_full() || tier == Tier::hopeless) break;
+        if (tier == Tier::hopeless) break;
+        if (!packer.may_hold(item->bits)) continue;
         Message message = item->message;
         watch.stamp(now, message);
         message.merged = slot.link->plan.gateway && merging_.allows(now, slot.link->plan.neighbour, message);
