@@ -36,5 +36,20 @@ TEST(Deployment, NoticesOnBothSidesOfASplitAreDisputedUntilTheNext) {
     EXPECT_FALSE(merged({other, one, with_a_notice(other, 4)}).is_disputed());
 }
 
+TEST(Deployment, AHopKeyThatTheOtherSideOfADisputeLackedIsContestedUntilItIsReplaced) {
+    const auto with_key = [](Layout layout, std::uint8_t key) {
+        layout.hop_key.key.fill(key);
+        return layout;
+    };
+    const Layout one = with_a_notice(with_a_notice({}, 1), 2);
+    const Layout other = with_a_notice(with_a_notice({}, 1), 3);
+    const Layout rival = with_key(other, 1);
+    EXPECT_FALSE(merged({one, other}).has_contested_key());
+    EXPECT_FALSE(merged({one, with_key(with_a_notice(one, 3), 1)}).has_contested_key());
+    EXPECT_TRUE(merged({one, rival}).has_contested_key());
+    EXPECT_TRUE(merged({rival, one, with_a_notice(rival, 4)}).has_contested_key());
+    EXPECT_FALSE(merged({rival, one, with_key(with_a_notice(rival, 4), 2)}).has_contested_key());
+}
+
 }  // namespace
 }  // namespace punctual::mesh

@@ -2,6 +2,7 @@
 #include <bit>
 
 #include "punctual/core/instrument.hpp"
+#include "punctual/swarm/installer.hpp"
 #include "stories/story.hpp"
 #include "support/known_issue.hpp"
 #include "support/seed_gates.hpp"
@@ -243,6 +244,28 @@ TEST_F(Splits, AValveIsSoonCommandedWhicheverWiresAreCutIfAControllerKeepsAMajor
         for (const std::size_t partition : partitions) simulation.network().heal(partition);
     }
     end();
+}
+
+/// A device never returns to a hop key that it has left, and the side whose key it left may be the one that prevails.
+TEST_F(Splits, DevicesThatTookBothSidesHopKeysReturnAfterTheHeal) {
+    gateways_apart(0.5);
+    std::vector<FlowId> sensors;
+    for (const double y : {-0.6, -0.3, 0.3, 0.6}) sensors.push_back(flow(0.8, y, reading));
+    const std::size_t replaced = repeater(0.8, 0);
+    // The new key waits for this one's confirmation, so each side comes to make its own.
+    happens(20s, 1h, event::PowerOff{{replaced}});
+    // The majority's further plan makes its notice the latest.
+    happens(45s, 1h, event::PowerOff{{2}});
+    sim::Simulation& simulation = begin(123s);
+    swarm::Installer installer(simulation);
+    run_until(20s);
+    installer.replace(replaced);
+    run_until(21s);
+    const std::size_t partition = split();
+    run_until(70s);
+    simulation.network().heal(partition);
+    end();
+    EXPECT_GE(least_arrived(sensors, 90s, 120s), 0.95);
 }
 
 TEST_F(Splits, KnownIssueEachSidePlansForTheOthersDevices) {

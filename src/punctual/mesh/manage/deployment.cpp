@@ -115,8 +115,11 @@ void Deployment::set_layout(const Layout& layout) {
 }
 
 void Deployment::merge(const PlanUpdate& update) {
-    if (!knows_notices_of(layout_, update.layout)) is_disputed_ = !knows_notices_of(update.layout, layout_);
+    const bool has_new_notices = !knows_notices_of(layout_, update.layout);
+    if (has_new_notices) is_disputed_ = !knows_notices_of(update.layout, layout_);
+    const bool contests_key = has_new_notices && is_disputed_ && update.layout.hop_key.key != layout_.hop_key.key;
     if (update.layout.supersedes(layout_)) set_layout(update.layout);
+    if (contests_key) contested_key_ = layout_.hop_key.key;
     for (const Part& part : update.parts) {
         const auto edition = editions_.find(part.edition());
         if (edition == editions_.end()) continue;

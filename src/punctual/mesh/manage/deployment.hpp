@@ -131,6 +131,8 @@ public:
     [[nodiscard]] const Layout& layout() const { return layout_; }
     /// Whether gateways that were cut off from each other have both given notices, and none has been given since.
     [[nodiscard]] bool is_disputed() const { return is_disputed_; }
+    /// Whether the other side of a dispute had another hop key. A device that left this one for it never comes back.
+    [[nodiscard]] bool has_contested_key() const { return contested_key_ == layout_.hop_key.key; }
     [[nodiscard]] const Part* find(Edition edition, Address node) const;
 
     // These tell of the regions in force.
@@ -146,6 +148,7 @@ private:
 
     Layout layout_;
     bool is_disputed_ = false;
+    std::optional<Key> contested_key_;
     std::map<Edition, Parts> editions_;
     std::unordered_map<Address, std::size_t> regions_;
     std::map<Address, std::optional<Address>> former_parents_;  ///< Until their regions start.

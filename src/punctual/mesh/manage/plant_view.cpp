@@ -42,7 +42,8 @@ std::optional<ParcelKey> PlantView::key_of(Address node, bool other) const {
 
 bool PlantView::needs_new_hop_key() const {
     const HopKey& hop_key = deployment.layout().hop_key;
-    return hop_key.revocations != lists.revocations || hop_key.renewals < host.keys().hop_renewals();
+    return hop_key.revocations != lists.revocations || hop_key.renewals < host.keys().hop_renewals() ||
+           deployment.has_contested_key();
 }
 
 PlanVersion PlantView::next_version(Instant now) const {
