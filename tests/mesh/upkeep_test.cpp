@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <functional>
+
 #include "mesh/fakes.hpp"
 #include "punctual/mesh/ends/grant_issuer.hpp"
 #include "punctual/mesh/ends/reporter.hpp"
@@ -167,6 +169,7 @@ protected:
         Instant proved_at = start;
         for (int reading = 0; reading < readings; ++reading) {
             const Instant now = start + reading * period;
+            if (level_after) carrier.level = level_after(reading * period);
             if (source.wants_roll(now)) {
                 RollCall roll;
                 source.answer(now, roll);
@@ -180,8 +183,9 @@ protected:
         return carrier.last.kind == Kind::spare_reading;
     }
 
-    std::vector<Duration> sent_after;  ///< When each reading went, from the start.
-    Duration last_silence{};           ///< Between the last two heartbeats.
+    std::function<FlowRank(Duration)> level_after;  ///< Of its hop, if that changes.
+    std::vector<Duration> sent_after;               ///< When each reading went, from the start.
+    Duration last_silence{};                        ///< Between the last two heartbeats.
 };
 
 TEST_F(GivenUpSensor, GoesOnSendingBesideALowerPriorityIfItIsSlow) {
@@ -198,6 +202,14 @@ TEST_F(GivenUpSensor, IsNotShedForEverIfItIsLight) {
         EXPECT_EQ(class_of(rank_of(carrier.last)), last_class);
     }
     EXPECT_FALSE(sends(10ms, 25s / 10ms));
+}
+
+TEST_F(GivenUpSensor, WaitsNoLongerIfItsHopTakesItBackForMoments) {
+    level_after = [](Duration time) -> FlowRank {
+        return time % 15s >= 13s ? last_rank : last_class * ranks_per_class - 1;
+    };
+    EXPECT_FALSE(sends(50ms, 19s / 50ms));
+    EXPECT_TRUE(sends(50ms, 25s / 50ms));
 }
 
 TEST_F(GivenUpSensor, TricklesAfterAWhileIfItIsHeavy) {

@@ -94,10 +94,12 @@ FlowRank Source::rank_for_shedding() const {
 }
 
 void Source::review_starvation(Instant now, Offered offered) {
-    shed_as_spare_since_ = is_spare() && verdict_ == Verdict::shed ? std::min(shed_as_spare_since_, now) : never;
-    starved_ = is_spare() && (starved_ || shed_as_spare_since_ <= now - longest_shed_as_spare);
+    const bool is_shed = verdict_ == Verdict::shed;
+    // A hop that takes it back only for moments does not begin the wait anew.
+    shed_as_spare_since_ = is_spare() ? std::min(shed_as_spare_since_, is_shed ? now : never) : never;
+    starved_ = is_spare() && (starved_ || (is_shed && shed_as_spare_since_ <= now - longest_shed_as_spare));
     may_trickle_ = false;
-    if (!starved_ || verdict_ != Verdict::shed) return;
+    if (!starved_ || !is_shed) return;
     offered.rank = last_rank_in_earnest;
     const std::optional<PathReport> in_earnest = context_.carrier.assess(now, flow_, offered);
     may_trickle_ = in_earnest && in_earnest->verdict != Verdict::shed;
