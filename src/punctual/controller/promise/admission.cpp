@@ -7,6 +7,8 @@ namespace {
 
 // A failing path often wavers between causes, so the longer a mark has lasted, the less often its cause changes.
 constexpr Duration longest_cause_refresh = 10s;
+// At a change of plans, a valve's old gateway gives up its way down just before the new one offers its own.
+constexpr Duration longest_change_of_route = 1s;
 
 bool is_of_path(Cause cause) { return is_forecast(cause) || cause == Cause::weak_link; }
 
@@ -33,6 +35,7 @@ void Admission::enter(Instant at, FlowState state, Cause cause) {
 bool Admission::judge(Lookout& lookout, Cause trouble, Instant lapsed) {
     const Instant now = lookout.now();
     path_troubled_since_ = is_of_path(trouble) ? std::min(path_troubled_since_, now) : never;
+    routeless_since_ = trouble == Cause::no_route ? std::min(routeless_since_, now) : never;
     if (admitted()) {
         if (trouble == Cause::none) return false;
         hold_mark(now);
@@ -46,7 +49,9 @@ bool Admission::judge(Lookout& lookout, Cause trouble, Instant lapsed) {
         // A spent budget keeps the flow out whatever its path does, so a passing trouble must not hide that reason.
         const bool may_pass = cause_ == Cause::budget_spent && is_of_path(trouble) &&
                               !lookout.passed(path_troubled_since_ + longest_cause_refresh);
-        next_cause_ = is_outdated_by(trouble) && !may_pass ? std::optional(trouble) : std::nullopt;
+        const bool is_rerouted =
+            trouble == Cause::no_route && !lookout.passed(routeless_since_ + longest_change_of_route);
+        next_cause_ = is_outdated_by(trouble) && !may_pass && !is_rerouted ? std::optional(trouble) : std::nullopt;
         if (!next_cause_ || !lookout.passed(refresh_due(trouble))) return false;
         enter(now, state_, trouble);
     }

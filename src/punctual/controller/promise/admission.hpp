@@ -43,6 +43,7 @@ private:
     Cause cause_ = Cause::none;
     std::optional<Cause> next_cause_;  ///< The present cause, while it is too early to announce it.
     Instant path_troubled_since_ = never;
+    Instant routeless_since_ = never;
     Instant since_;
     Instant decide_by_ = never;
     Instant admitted_from_ = long_ago;
