@@ -62,5 +62,5 @@ The first form crashed a gateway on the heartbeat of a flow that had left the li
 
 - When half of the first ring dies, only a whole plan restores the share, and that takes a full gateway minutes to deliver. Pieces would need slots of their own, such as borrowed appointments. Those were not built.
 - On a pipe rack (`any` 5 and 9), dead trunks still cost 0.2 to 0.3. Reports took up to 26 s there, and no patch found room.
-- `OneWayLink.AValveTakesTheLongerWay` now leaves its valve marked past 45 s on 8 of 90 seeds, against 1 at d484781b. Its commands arrive, and the patch comes at 39 s. Which change slowed its return was not found.
+- `OneWayLink.AValveTakesTheLongerWay` now leaves its valve marked past 45 s on 8 of 90 seeds, against 1 at d484781b. Its commands arrive, and the patch comes at 39 s. [The cause](mesh-stuck-flows.md#the-one-way-link) was found later.
 - `mesh/manage` grew by about 200 lines. The heartbeats replace no class, since repeaters have none.
