@@ -47,10 +47,36 @@ A large plant in overload, where valves fail safe all the time, was not measured
 The swarm checks that each such row is a real firing, at its time and between the right receipts. Sixty seeds had 968 rows, and none was wrong. A model that had not written the code also compared
 history, `watch`, both bridges and Python with a live valve's log, through blackouts, freezes and a lost disk. It found that Python gave an action the serial of the command before it, which is now 0.
 
+## Actions that a valve has forgotten
+
+Actions wait in the valve's memory, so a loss of power while it was cut off took them, and history said nothing. Two stories show it: a valve behind an obstruction, and a blackout in which the gateways go first.
+The warning beyond 64 actions had a hole of its own. It hung on the first action that was remembered, so an answer that ended before that one gave none.
+
+The hard part is the time. A valve has no calendar, and can't tell how long it was off.
+
+| option | verdict |
+|---|---|
+| Each action on the flash, with its value | On paper. It takes a write for every action, and up to 64 values for each valve, and the times would still be unknown |
+| A flag on the flash, and a warning on the next start's action | On paper. A valve that obeys at once has no such action, and a question about last night gets no warning if the valve returned this morning |
+| The gateway dates the loss from the valve's last receipt | On paper. It has that only in memory, and a blackout is the usual case. A search of the disks may go back for days |
+| **The gateway's answer tells the date, and the flash holds a flag and a date** (kept) | The next start reports the span from that date until itself. The gateway stores it as a `dropped` row, which controllers already used. The overflow beyond 64 now goes the same way |
+
+The answer had an id of 56 bits. It now has a digest of 24 and a date of 32, so no frame changed its size, and a run without such a loss draws the same random numbers. A valve that has nothing to report calls for the date once an hour,
+first after 30 to 60 minutes. Without that, a flicker of power after a calm month would have put the whole month in doubt.
+
+The note is written after the valve has moved. It has a file and a thread of its own: in the `.boot` file, the fence of the controller that ends the gap would have waited behind it.
+
+Setting the flag never waits. Clearing it is free 24 times, and then once in ten minutes. So a valve that fails safe all the time makes 60 writes in its first hour and 12 in each later one, and a calm one makes one an hour.
+The first version had 256 free writes, to make needless warnings rarer. A second reader, a model, pointed out that this broke the radio model's limit of one write a minute.
+
+The warning gives way to any other, since an answer has only one, and "two gateways did not answer" matters more.
+
 ## What is left
 
-- Actions wait in the valve's memory. If it loses power while it is cut off, they are lost, and history has only the action of its next start. A write to flash would keep the fact, but a valve has no clock that would keep the time.
-- A valve remembers 64. Beyond that, history says how many may be missing.
+- Of forgotten actions, history has only the span. It begins 1 or 2 s before the first of them, or up to an hour of running earlier if the valve had had no answer in that life. A valve that has never had one puts the whole retention in doubt.
+- The radio model's 16 bytes of flash hold the counter and one note: a sensor's, or one valve's. The simulator gives each valve a note, as it does a fence, so a device with more flows is assumed to have more flash. No share depends on that.
+- The warning can be needless: if only the answer was lost, or the valve had used up its free writes.
+- Nothing warns until the valve is back with its note, nor if the power goes during the note's write. A `BootCounter` of the user's own keeps the note only if it has `read_valve_note` and `write_valve_note`.
 - A value of over 16 bytes, less its trailing zeros, may not fit the message. The row then has none.
 
 ## Details that the manual leaves out

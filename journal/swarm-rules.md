@@ -37,6 +37,8 @@ that shares no logic with the protocol or the report:
 | `serial_reused`, `unsealed` | two messages of a flow share a serial, or a frame has no tag |
 | `history_gap` | an answer lacks an acknowledged row, and does not say that it may be incomplete |
 | `history_needless_warning` | an answer says so after 10 calm seconds, though no two disks were lost before repair and it is within the retention |
+| `history_needless_warning`, of a valve | an answer says that it forgot fail-safe actions, though it has had no more than 12, and had time to report each before any restart |
+| `history_lacks_fail_safe` | an answer lacks a firing of a valve that has had time to report, and does not warn. "Time" is receipts in nine steps of 5 s since its last firing or start |
 | `history_endless_warning` | two were lost, and an answer says so about rows from after the repair |
 | `single_copy`, `no_copy` | a disk was lost or trimmed, and at the end an acknowledged row within the retention is on only one, or on none |
 | `history_order`, `history_altered`, `history_time`, `history_unanswered` | rows repeat, are out of order, were never sent, or state a wrong sample time; or no answer came |
@@ -94,6 +96,7 @@ switch for them. When such a line is reworded, its test fails until `CMakeLists.
 | overlook a rollback that a witness shows; keep quiet about a loss on record | `history_gap` |
 | take a restart for a lost disk | `history_needless_warning` |
 | warn of a loss at every date | `history_endless_warning` |
+| ignore a valve's note of unreported actions | `history_lacks_fail_safe` |
 
 ## When one gateway dies
 

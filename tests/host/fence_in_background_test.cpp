@@ -33,6 +33,19 @@ protected:
     BootCounterFile counter{path};
 };
 
+TEST_F(FenceInTheBackground, ValvesNotesWaitForADiskThatHangsAndTheLastIsKept) {
+    {
+        const auto other = scratch.path() / "2.boot";
+        BootCounterFile(other).write_valve_note(FlowId{3}, 1);
+        BootCounterFile writer(other);
+        disk_hangs = true;
+        for (const std::uint64_t value : {2, 3, 4}) writer.write_valve_note(FlowId{3}, value);
+        disk_hangs = false;
+        disk_hangs.notify_all();
+    }
+    EXPECT_EQ(BootCounterFile(scratch.path() / "2.boot").read_valve_note(FlowId{3}), 4);
+}
+
 TEST_F(FenceInTheBackground, HoldsUpNobodyWhileTheDiskHangs) {
     disk_hangs = true;
     EXPECT_FALSE(counter.write_fence_soon(FlowId{3}, 90000));

@@ -78,6 +78,22 @@ TEST(BootCounterFile, KeepsItsNoteUntilItIsErasedOrTheMachineRestarts) {
     EXPECT_EQ(BootCounterFile(path).read_note(), 0);
 }
 
+TEST(BootCounterFile, KeepsANoteForEachValveAndTakesADamagedOneForUnreportedActions) {
+    const ScratchFolder scratch;
+    const auto path = scratch.path() / "1.boot";
+    for (const std::uint64_t value : {3'600'000'001, 3'600'000'000}) {
+        BootCounterFile(path).write_valve_note(FlowId{3}, value);
+        EXPECT_EQ(BootCounterFile(path).read_valve_note(FlowId{3}), value);
+    }
+    EXPECT_EQ(BootCounterFile(path).read_valve_note(FlowId{4}), 0);
+    for (const std::string& damaged : {std::string(), std::string(100, 'x')}) {
+        net::write_private_file(scratch.path() / "1.3.note", damaged);
+        EXPECT_EQ(BootCounterFile(path).read_valve_note(FlowId{3}), 1);
+        BootCounterFile(path).write_valve_note(FlowId{3}, 8);
+        EXPECT_EQ(BootCounterFile(path).read_valve_note(FlowId{3}), 8);
+    }
+}
+
 TEST(BootCounterFile, KeepsAFenceForEachValve) {
     const ScratchFolder scratch;
     const auto path = scratch.path() / "1.boot";

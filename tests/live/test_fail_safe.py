@@ -1,11 +1,14 @@
 """A valve goes 60, 0, 100, 0, and every interface says so."""
+import contextlib
 import csv
 import json
 import os
+import signal
 import sys
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
-from live_plant import FLOWS, ServingTest, eventually
+from live_plant import FLOWS, GATEWAYS, ServingTest, children_of, eventually
 
 sys.path.insert(0, str(Path(os.environ["PUNCTUAL_BUILD"]) / "python"))
 import punctual  # noqa: E402
@@ -18,7 +21,7 @@ class FailSafe(ServingTest):
     def setUp(self) -> None:
         super().setUp()
         (self.plant / "flows.csv").write_text(FLOWS.replace(",q\n", ",q,fail_safe_value\n").rstrip() + ",0\n")
-        self.run_plant()
+        self.plant_run = self.run_plant()
 
     def moves(self, *options: str) -> list[tuple[float, str]]:
         rows = csv.DictReader(self.punctual("history", VALVE, *options).splitlines())
@@ -45,6 +48,38 @@ class FailSafe(ServingTest):
         self.assertEqual(self.moves("--kind", "receipts"), MOVES[1::2])
         self.assertEqual(self.moves("--kind", "fail-safes"), MOVES[::2])
         self.assertEqual([event["value"] for event in watched], [0, 0, 0])
+
+    def restart(self) -> None:
+        """As after a power cut."""
+        for process in [self.plant_run.pid, *children_of(self.plant_run).values()]:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(process, signal.SIGKILL)
+        self.plant_run.wait()
+        self.plant_run = self.run_plant()
+
+    def has_unreported_actions(self) -> bool:
+        return any(int(note.read_text().split()[-1]) % 2 for note in self.state.glob("devices/*.*.note"))
+
+    def test_history_warns_only_of_the_time_in_which_a_restart_lost_an_action(self) -> None:
+        eventually(lambda: len(self.attempt("history", VALVE)) == 1 and not self.has_unreported_actions())
+        self.restart()
+        eventually(lambda: len(self.attempt("history", VALVE)) == 2 and not self.has_unreported_actions())
+        whole_until = datetime.now(UTC) - timedelta(seconds=2)
+        self.start_controller()
+        eventually(lambda: not self.has_unreported_actions())
+        for gateway in GATEWAYS:
+            os.kill(children_of(self.plant_run)[gateway], signal.SIGSTOP)
+        eventually(self.has_unreported_actions)
+        self.restart()
+        whole_from = datetime.now(UTC) + timedelta(seconds=1)
+        eventually(lambda: not self.has_unreported_actions() and datetime.now(UTC) > whole_from)
+        for question in [VALVE], list[str]():
+            self.assertIn("forgot fail-safe actions", self.punctual("history", *question, status=1))
+            self.punctual("history", *question, "--to", whole_until.isoformat())
+            self.punctual("history", *question, "--from", whole_from.isoformat())
+        with punctual.connect(self.state / "clients/operator") as plant:
+            with self.assertRaisesRegex(punctual.IncompleteHistory, "forgot fail-safe actions"):
+                list(plant.history(VALVE))
 
     def test_readings_are_good_only_while_their_flow_is_admitted(self) -> None:
         self.start_controller()

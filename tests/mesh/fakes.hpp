@@ -54,6 +54,13 @@ struct Flash final : BootCounter {
     bool write_fence_soon(FlowId flow, Serial serial) override {
         return !is_busy && BootCounter::write_fence_soon(flow, serial);
     }
+    [[nodiscard]] std::uint64_t read_valve_note(FlowId flow) const override {
+        return valve_notes.contains(flow) ? valve_notes.at(flow) : 0;
+    }
+    void write_valve_note(FlowId flow, std::uint64_t written) override {
+        valve_notes[flow] = written;
+        ++valve_note_writes;
+    }
 
     bool is_busy = false;
     std::function<void()> before_fence;
@@ -61,6 +68,8 @@ struct Flash final : BootCounter {
     std::uint64_t value = 0;
     std::uint64_t note = 0;
     int writes = 0;
+    std::map<FlowId, std::uint64_t> valve_notes;
+    int valve_note_writes = 0;
 };
 
 struct Drops final : DropSink {

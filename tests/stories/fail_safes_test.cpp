@@ -19,19 +19,37 @@ protected:
 
     void on_failed_safe(const FailSafe& action) override { told.push_back(action); }
 
+    History ask(const HistoryQuery& query) {
+        std::optional<History> answer;
+        run().simulation().controller().act(
+            [&](ControlPort& port) { port.history(query, [&](History given) { answer = std::move(given); }); });
+        while (!answer) run().simulation().run_for(10ms);
+        return std::move(*answer);
+    }
+
     /// Asks as `punctual history` does, so many rows at a time.
     std::vector<HistoryRow> history(HistoryQuery query) {
         std::vector<HistoryRow> rows;
         for (bool more = true; more; query.from_serial = rows.back().serial + 1) {
-            std::optional<History> answer;
-            run().simulation().controller().act(
-                [&](ControlPort& port) { port.history(query, [&](History given) { answer = std::move(given); }); });
-            while (!answer) run().simulation().run_for(10ms);
-            EXPECT_EQ(answer->incomplete, "");
-            rows.insert(rows.end(), answer->rows.begin(), answer->rows.end());
-            more = answer->more;
+            const History answer = ask(query);
+            EXPECT_EQ(answer.incomplete, "");
+            rows.insert(rows.end(), answer.rows.begin(), answer.rows.end());
+            more = answer.more;
         }
         return rows;
+    }
+
+    /// The valve has failed safe just after 30 s, lost its power before it could say so, and started again at 60 s.
+    void expect_a_warning_only_for_the_outage() {
+        for (const RowKind kind : {RowKind::arrival, RowKind::command, RowKind::fail_safe}) {
+            const auto warning = [&](Duration from, Duration to) {
+                return ask({valve, kind, sim::midnight + from, sim::midnight + to}).incomplete;
+            };
+            EXPECT_THAT(warning(0s, 100s), testing::HasSubstr("fail-safe actions"));
+            EXPECT_THAT(warning(30s, 35s), testing::HasSubstr("fail-safe actions"));
+            EXPECT_EQ(warning(0s, 28s), "");
+            EXPECT_EQ(warning(61s, 100s), "");
+        }
     }
 
     /// The valve's moves until then, as "F" for the watchdog and "c" for a run of commands, from its log and from
@@ -105,6 +123,24 @@ TEST_F(FailSafes, OfAValveThatRestartsComeAfterTheCommandsOfItsLastStart) {
     const std::size_t firings = run().ledger().fail_safes(valve).size();
     expect_moves(100s, firings > 1 ? "FcFc" : "Fc");
     EXPECT_EQ(firings, 2);
+    end();
+}
+
+TEST_F(FailSafes, ThatAPowerCutHasLostAreWarnedOf) {
+    happens(30s, 20s, event::Obstruct{{device_of(valve)}, 100});
+    happens(40s, 20s, event::PowerOff{{device_of(valve)}});
+    begin(150s);
+    run_until(110s);
+    expect_a_warning_only_for_the_outage();
+    end();
+}
+
+TEST_F(FailSafes, ThatABlackoutHasLostAreWarnedOfThoughTheGatewaysWentFirst) {
+    happens(30s, 20s, event::PowerOff{{0, 1, 2}});
+    happens(40s, 20s, event::PowerOff{{device_of(valve)}});
+    begin(150s);
+    run_until(110s);
+    expect_a_warning_only_for_the_outage();
     end();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "punctual/core/bytes.hpp"
@@ -13,9 +14,43 @@ enum class FailSafeId : std::uint64_t {};
 inline constexpr int fail_safe_id_bits = 56;
 inline constexpr int fail_safe_count_bits = 28;
 
-/// What a valve has told a gateway: its watchdog has fired, and its application has taken the `fail_safe_value`, if
-/// its row has one.
+/// A time of day as a valve knows it: whole seconds since 1970, which err on the early side.
+enum class RoughDate : std::uint32_t {};
+
+inline RoughDate rough_date(UtcTime time) {
+    const std::int64_t seconds = floor<std::chrono::seconds>(time.time_since_epoch()).count();
+    return static_cast<RoughDate>(std::clamp<std::int64_t>(seconds, 0, UINT32_MAX));
+}
+inline UtcTime time_of(RoughDate date) { return UtcTime{std::chrono::seconds{number(date)}}; }
+
+/// A gateway's answer to a valve's report.
+struct FailSafeAnswer {
+    static constexpr int digest_bits = 24;
+
+    /// Tells apart the actions that a valve can have waiting, and those of its other starts.
+    static std::uint32_t digest_of(FailSafeId id) {
+        constexpr int count_bits = 8;
+        const std::uint64_t start = number(id) >> fail_safe_count_bits;
+        return static_cast<std::uint32_t>(((start + (start >> 16)) << count_bits) + number(id)) % (1U << digest_bits);
+    }
+
+    std::uint32_t last = 0;  ///< The digest of an action that is on two disks, as are those before it.
+    RoughDate date{};        ///< When the answer set out.
+
+    bool operator==(const FailSafeAnswer&) const = default;
+};
+
+/// One item of what a valve has told a gateway.
 struct FailSafeEvidence {
+    enum class Kind : std::uint8_t {
+        /// Its watchdog has fired, and its application has taken the `fail_safe_value`, if its row has one.
+        action,
+        /// It has forgotten actions, from between `lost_since` and `at`, that no gateway had confirmed.
+        loss,
+        /// It has nothing to report, and wants an answer only for the date.
+        call,
+    };
+
     FlowId flow{};
     FailSafeId id{};
     /// It happened between this and `uncertainty` later, on the gateway's clock.
@@ -25,8 +60,8 @@ struct FailSafeEvidence {
     Payload payload;
     /// From then on, the valve obeyed no command with a lower serial. After a restart this is only its fence.
     Serial next_serial = 0;
-    /// Up to this many earlier actions were never reported, since the valve had no room to remember them.
-    std::uint32_t forgotten = 0;
+    Kind kind = Kind::action;
+    RoughDate lost_since{};
 };
 
 }  // namespace punctual

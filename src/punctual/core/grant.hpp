@@ -16,8 +16,8 @@ struct Grant {
     FlowState state = FlowState::pending;
     /// It is neither promised nor on trial, so it may use only air that no other flow needs.
     bool spare = false;
-    /// Only from a gateway to a valve: its fail-safe actions up to this one are on two disks.
-    std::optional<FailSafeId> stored;
+    /// Only from a gateway to a valve.
+    std::optional<FailSafeAnswer> stored;
 
     bool operator==(const Grant&) const = default;
 };

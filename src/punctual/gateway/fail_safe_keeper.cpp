@@ -2,24 +2,41 @@
 
 #include "punctual/gateway/stored_format.hpp"
 #include "punctual/wire/fail_safe_rows.hpp"
+#include "punctual/wire/history_rows.hpp"
 
 namespace punctual {
 
 void FailSafeKeeper::on_reported(Instant now, const std::vector<FailSafeEvidence>& actions) {
+    const FailSafeEvidence& last = actions.back();
+    if (last.kind == FailSafeEvidence::Kind::call) return answer(now, last);
     wire::FailSafes news;
-    for (const FailSafeEvidence& action : actions) {
-        // The valve's clock has measured the action's age.
-        const Duration error = ports_.clock.error() + scaled(now - action.at, 2e-6 * ports_.config.clock_ppm);
-        news.rows.push_back(
-            wire::fail_safe_row(action, ports_.clock.utc(action.at) - error, action.uncertainty + 2 * error));
-    }
-    ports_.replicator.add(now, news.rows, [this, news, last = actions.back()](Instant stored_at) {
-        remember(news.rows.back());
-        for (const Clients::Client& client : ports_.clients.all()) {
-            if (client.hello) tell(client, news);
-        }
-        ports_.mesh.confirm(stored_at, last);
+    for (const FailSafeEvidence& action : actions) news.rows.push_back(row_of(now, action));
+    ports_.replicator.add(now, news.rows, [this, news, last](Instant stored_at) {
+        if (last.kind == FailSafeEvidence::Kind::action) announce(news);
+        answer(stored_at, last);
     });
+}
+
+wire::HistoryRow FailSafeKeeper::row_of(Instant now, const FailSafeEvidence& item) const {
+    // The valve's clock has measured the item's age.
+    const Duration error = ports_.clock.error() + scaled(now - item.at, 2e-6 * ports_.config.clock_ppm);
+    const UtcTime earliest = ports_.clock.utc(item.at) - error;
+    const UtcTime latest = earliest + item.uncertainty + 2 * error;
+    if (item.kind == FailSafeEvidence::Kind::action) return wire::fail_safe_row(item, earliest, latest - earliest);
+    // A valve that has never had an answer knows no date.
+    const Duration length = std::min(earliest - time_of(item.lost_since), ports_.config.retention.age);
+    return wire::dropped_row(item.flow, wire::RowKind::fail_safe, {earliest - std::max(length, 0us), latest});
+}
+
+void FailSafeKeeper::announce(const wire::FailSafes& news) {
+    remember(news.rows.back());
+    for (const Clients::Client& client : ports_.clients.all()) {
+        if (client.hello) tell(client, news);
+    }
+}
+
+void FailSafeKeeper::answer(Instant now, const FailSafeEvidence& last) const {
+    ports_.mesh.confirm(now, last, ports_.clock.utc(now) - ports_.clock.error());
 }
 
 void FailSafeKeeper::add_copies(const wire::Batch& batch) {

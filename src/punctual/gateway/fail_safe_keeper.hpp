@@ -24,6 +24,7 @@ public:
 
     explicit FailSafeKeeper(const Ports& ports) : ports_(ports) {}
 
+    /// Takes the items of one report, which are all of one kind.
     void on_reported(Instant now, const std::vector<FailSafeEvidence>& actions);
     /// A peer has just had this gateway store the batch.
     void add_copies(const wire::Batch& batch);
@@ -31,6 +32,9 @@ public:
     void on_hello(const Clients::Client& client, const Directory& lists) const;
 
 private:
+    [[nodiscard]] wire::HistoryRow row_of(Instant now, const FailSafeEvidence& item) const;
+    void announce(const wire::FailSafes& news);
+    void answer(Instant now, const FailSafeEvidence& last) const;
     void remember(const wire::HistoryRow& action);
     void tell(const Clients::Client& client, wire::FailSafes news) const;
 

@@ -58,7 +58,7 @@ public:
     void set_wired_time(const std::optional<WiredTime>& time) override { root.set_wired_time(time); }
     void on_stored_page(ByteView bytes) override { root.on_stored_page(bytes); }
     void learn_serial(FlowId flow, Serial serial) override { root.learn_serial(flow, serial); }
-    void confirm(Instant now, const FailSafeEvidence& last) override { root.confirm(now, last); }
+    void confirm(Instant now, const FailSafeEvidence& last, UtcTime date) override { root.confirm(now, last, date); }
     void send_command(Instant now, FlowId flow, Serial serial, const Payload& payload, Instant expires,
                       Handling handling) override {
         root.send_command(now, flow, serial, payload, expires, handling);

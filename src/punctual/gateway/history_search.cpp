@@ -120,8 +120,14 @@ void HistorySearch::take(const BatchLog::Extent& extent, const std::vector<wire:
             const UtcTime at = row.at(batch);
             if (row.flow != request.flow) return;
             const wire::TimeSpan times{at, at + row.uncertainty};
-            if (row.kind == wire::RowKind::dropped && row.code == number(request.kind) && times.overlaps(span()))
-                tells_of_loss = true;
+            if (row.kind == wire::RowKind::dropped && times.overlaps(span())) {
+                if (row.code != number(wire::RowKind::fail_safe)) {
+                    tells_of_loss |= row.code == number(request.kind);
+                } else if (request.kind == wire::RowKind::fail_safe ||
+                           request.with_changes == wire::RowKind::fail_safe) {
+                    take_change(row.whole(batch));
+                }
+            }
             if (row.kind == request.with_changes && times.overlaps(read_for(request))) take_change(row.whole(batch));
             if (!is_wanted(request, row.kind) || !times.overlaps(searched(request))) return;
             const auto [lowest, highest] = range.value_or(std::pair{row.serial, row.serial});
@@ -130,7 +136,7 @@ void HistorySearch::take(const BatchLog::Extent& extent, const std::vector<wire:
         });
     }
     if (tells_of_loss) {
-        reply_.loss = wire::dropped_rows_loss;
+        reply_.loss = wire::loss_of_dropped(request.kind);
     } else {
         survey_[extent.from] = {extent.to, range};
     }

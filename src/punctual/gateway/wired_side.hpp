@@ -23,7 +23,7 @@ public:
     virtual void set_grant(const Grant& grant) = 0;
     virtual void set_wired_time(const std::optional<WiredTime>& time) = 0;
     virtual void learn_serial(FlowId flow, Serial serial) = 0;
-    virtual void confirm(Instant /*now*/, const FailSafeEvidence& /*last*/) {}
+    virtual void confirm(Instant /*now*/, const FailSafeEvidence& /*last*/, UtcTime /*date*/) {}
     virtual void send_command(Instant now, FlowId flow, Serial serial, const Payload& payload, Instant expires,
                               Handling handling) = 0;
     [[nodiscard]] virtual wire::LinkPage links(Instant /*now*/, const wire::LinksWanted& /*wanted*/) const {

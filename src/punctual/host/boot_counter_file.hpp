@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "punctual/host/valve_note_files.hpp"
 #include "punctual/mesh/station_config.hpp"
 #include "punctual/net/files.hpp"
 
@@ -44,6 +45,8 @@ public:
     [[nodiscard]] Serial read_fence(FlowId flow) const override;
     void write_fence(FlowId flow, Serial serial) override;
     bool write_fence_soon(FlowId flow, Serial serial) override;
+    [[nodiscard]] std::uint64_t read_valve_note(FlowId flow) const override { return valve_notes_.read(flow); }
+    void write_valve_note(FlowId flow, std::uint64_t value) override { valve_notes_.write(flow, value); }
     /// Leaves the file to the next start. Writing any other value then throws.
     void let_go();
 
@@ -67,6 +70,7 @@ private:
     bool count_failed_ = false;
     bool fence_failed_ = false;
     mutable Fences fences_;  ///< In the order of their lines.
+    ValveNoteFiles valve_notes_{path_};
 };
 
 }  // namespace punctual::host

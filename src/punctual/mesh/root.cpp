@@ -82,8 +82,8 @@ public:
         carrier_->set_grant(grant);
     }
 
-    void confirm(Instant now, const FailSafeEvidence& last) {
-        if (const std::optional<Grant> answer = grants_.on_stored(now, last)) carrier_->carry(now, *answer);
+    void confirm(Instant now, FlowId valve, const FailSafeAnswer& answer) {
+        if (const std::optional<Grant> grant = grants_.on_stored(now, valve, answer)) carrier_->carry(now, *grant);
     }
 
     void on_job_done(Instant now) {
@@ -183,8 +183,8 @@ std::optional<KeyProgress> Root::key_progress() const {
 
 void Root::learn_serial(FlowId flow, Serial serial) { logic_->sink().learn_serial(flow, serial); }
 
-void Root::confirm(Instant now, const FailSafeEvidence& last) {
-    logic_->confirm(now, last);
+void Root::confirm(Instant now, const FailSafeEvidence& last, UtcTime date) {
+    logic_->confirm(now, last.flow, {FailSafeAnswer::digest_of(last.id), rough_date(date)});
     logic_->carrier().on_wakeup(now);
 }
 

@@ -92,7 +92,8 @@ public:
     void set_wired_time(const std::optional<WiredTime>& measured);
     void learn_serial(FlowId flow, Serial serial);
     /// Tells a valve that this action and those reported with it are on two disks, if there is air for that.
-    void confirm(Instant now, const FailSafeEvidence& last);
+    /// `date` is the earliest that the time of day can be.
+    void confirm(Instant now, const FailSafeEvidence& last, UtcTime date);
     /// The valve hands it over only before `expires`, and only if it has seen no higher serial.
     /// `expires` must be within `longest_life` of its issue, or a valve that restarts may obey it twice.
     void send_command(Instant now, FlowId flow, Serial serial, const Payload& payload, Instant expires,

@@ -53,6 +53,13 @@ public:
         return true;
     }
 
+    /// Eight more for each valve, in which it notes whether it has fail-safe actions to report. Without them, history
+    /// gives no warning of those that a loss of power makes it forget. Give the last value written, or 0 if none was.
+    [[nodiscard]] virtual std::uint64_t read_valve_note(FlowId /*flow*/) const { return 0; }
+    /// Begins the write, and neither waits for it nor throws. Called after a fail-safe action, again when that has been
+    /// reported, and once an hour. That is at most 60 times in any hour, and 12 in the long run.
+    virtual void write_valve_note(FlowId /*flow*/, std::uint64_t /*value*/) {}
+
     /// The boot count: the counter without such a term.
     [[nodiscard]] std::uint64_t count() const { return read() - fence_bits(); }
     void set_count(std::uint64_t count) { write(fence_bits() | count); }

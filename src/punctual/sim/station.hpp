@@ -20,11 +20,16 @@ public:
         return fences_.contains(flow) ? fences_.at(flow) : 0;
     }
     void write_fence(FlowId flow, Serial serial) override { fences_[flow] = serial; }
+    [[nodiscard]] std::uint64_t read_valve_note(FlowId flow) const override {
+        return valve_notes_.contains(flow) ? valve_notes_.at(flow) : 0;
+    }
+    void write_valve_note(FlowId flow, std::uint64_t value) override { valve_notes_[flow] = value; }
 
 private:
     std::uint64_t value_ = 0;
     std::uint64_t note_ = 0;
     std::map<FlowId, Serial> fences_;
+    std::map<FlowId, std::uint64_t> valve_notes_;
 };
 
 /// A process with radios: a device or a gateway.

@@ -226,6 +226,8 @@ void CheckedRun::tally_history(Outcome& outcome) const {
                           {"history_answers_unsure", history.unsure},
                           {"history_rows", history.rows},
                           {"history_fail_safes", history.fail_safes},
+                          {"history_fail_safes_due", history.fail_safes_due},
+                          {"history_answers_of_forgetting", history.forgetting},
                           {"history_rows_gone", history.gone},
                           {"trials_losing_two_disks", loses_two},
                           {"trials_relisting", !trial_.relistings.empty()},

@@ -11,6 +11,13 @@ constexpr Duration range_edge = 1s;
 constexpr std::size_t page_rows = 5000;
 constexpr Duration time_per_page = 100ms;
 constexpr Duration longest_answer = 10s;
+/// A valve repeats a report within 32 s. It has had time for that once over so many steps have had a receipt.
+constexpr Duration reporting_step = 5s;
+constexpr std::size_t steps_to_report = 8;
+/// A report's time on the way widens the span that it gives.
+constexpr Duration longest_report = 3s;
+/// After more, a valve may spare its flash and leave its note set, or have no room for them.
+constexpr std::size_t few_firings = 12;
 
 UtcTime utc(TrueTime time) { return sim::midnight + time.time_since_epoch(); }
 
@@ -157,9 +164,52 @@ void HistoryChecker::check_answer(const Question& question, const History& histo
         last = *index;
         check_time(question, row, message.sent);
     }
-    check_gaps(question, returned, !history.incomplete.empty());
-    check_warning(question, history.incomplete);
+    // A valve's forgetting excuses no missing receipt.
+    const bool has_forgotten = history.incomplete.find("forgot fail-safe actions") != std::string::npos;
+    const std::string warning = has_forgotten ? "" : history.incomplete;
+    check_gaps(question, returned, !warning.empty());
+    check_warning(question, warning);
     check_fail_safes(question, history);
+    if (has_forgotten) check_forgetting(question);
+    if (history.incomplete.empty())
+        check_missing_fail_safes(question, std::ranges::count(history.rows, RowKind::fail_safe, &HistoryRow::kind));
+}
+
+bool HistoryChecker::has_had_time_to_report(FlowId valve, TrueTime time) const {
+    TrueTime since = TrueTime::min();
+    for (const std::vector<TrueTime>* events : {&ledger_.fail_safes(valve), &ledger_.starts(valve)}) {
+        const auto later = std::ranges::lower_bound(*events, time);
+        if (later != events->begin()) since = std::max(since, later[-1]);
+    }
+    std::set<std::int64_t> steps;
+    for (const Ledger::Message& command : ledger_.messages(valve)) {
+        if (command.sent > since && command.acknowledged.value_or(time) < time)
+            steps.insert(command.sent.time_since_epoch() / reporting_step);
+    }
+    return steps.size() > steps_to_report;
+}
+
+void HistoryChecker::check_missing_fail_safes(const Question& question, std::size_t returned) {
+    if (!has_had_time_to_report(question.flow, question.asked) || loses_two_disks(trial_)) return;
+    const auto due = std::ranges::count_if(ledger_.fail_safes(question.flow), [&](TrueTime fired) {
+        return fired - range_edge > question.from && fired < question.asked && fired + range_edge < question.to;
+    });
+    tally_.fail_safes_due += due;
+    if (std::cmp_less(returned, due))
+        fail("history_lacks_fail_safe", question,
+             fmt::format("it has {} of {} firings, and no warning", returned, due));
+}
+
+void HistoryChecker::check_forgetting(const Question& question) {
+    ++tally_.forgetting;
+    const std::vector<TrueTime>& firings = ledger_.fail_safes(question.flow);
+    const std::vector<TrueTime>& starts = ledger_.starts(question.flow);
+    const auto may_forget = [&](TrueTime start) {
+        return !firings.empty() && firings.front() < start && !has_had_time_to_report(question.flow, start);
+    };
+    const bool restarted = std::ranges::any_of(starts, may_forget) && starts.back() + longest_report > question.from;
+    if (!restarted && firings.size() <= few_firings)
+        fail("history_needless_warning", question, "the valve forgot nothing");
 }
 
 void HistoryChecker::check_fail_safes(const Question& question, const History& history) {

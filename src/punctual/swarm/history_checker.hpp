@@ -17,7 +17,9 @@ public:
         std::uint64_t answers = 0;
         std::uint64_t rows = 0;
         std::uint64_t fail_safes = 0;
-        std::uint64_t unsure = 0;   ///< Answers that said that they may be incomplete.
+        std::uint64_t fail_safes_due = 0;  ///< Firings that an answer had to have.
+        std::uint64_t forgetting = 0;      ///< Answers that said that a valve has forgotten some.
+        std::uint64_t unsure = 0;          ///< Answers that said that they may be incomplete.
         std::uint64_t gone = 0;     ///< Rows on no disk that were asked about. The others leave those answers out.
         std::uint64_t lacking = 0;  ///< Answers that lacked an acknowledged row within the retention, so had to warn.
         std::uint64_t unwitnessed = 0;  ///< Those of them that did not, and were excused.
@@ -54,6 +56,12 @@ private:
     void check_answer(const Question& question, const History& history);
     /// Each such row must be a firing of its own of the valve's watchdog, at its time and between the right receipts.
     void check_fail_safes(const Question& question, const History& history);
+    /// An answer lacks no firing that the valve has had time to report, unless it warns.
+    void check_missing_fail_safes(const Question& question, std::size_t returned);
+    /// That the valve has forgotten firings needs a restart before it had time to report one, or many firings.
+    void check_forgetting(const Question& question);
+    /// Whether its receipts have come through for long enough, from its last firing or start before `time` until then.
+    [[nodiscard]] bool has_had_time_to_report(FlowId valve, TrueTime time) const;
     void check_gaps(const Question& question, const std::vector<bool>& returned, bool warns);
     void check_warning(const Question& question, const std::string& warning);
     void check_copies(TrueTime end);

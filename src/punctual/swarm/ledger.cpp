@@ -49,6 +49,12 @@ void Ledger::turned_down(FlowId flow, ByteView payload) {
     if (const auto index = find(flow, payload)) books_[number(flow)].messages[*index].turned_down = true;
 }
 
+void Ledger::device_started(TrueTime now, Address device) {
+    for (Book& book : books_) {
+        if (book.flow.spec.device == device) book.starts.push_back(now);
+    }
+}
+
 void Ledger::on_synced(TrueTime now, std::size_t gateway, ByteView entry) {
     const bool whole = for_each_stored_message(entry, [&](FlowId flow, Serial serial, const Payload& payload) {
         const MessageRow row{Stage::delivered, flow, now, view(payload)};

@@ -36,6 +36,7 @@ public:
     void at_controller(TrueTime now, Party party, const MessageRow& row);
     void took_charge(Party party, FlowId flow);
     void failed_safe(TrueTime now, FlowId flow) { books_[number(flow)].fail_safes.push_back(now); }
+    void device_started(TrueTime now, Address device);
     void turned_down(FlowId flow, ByteView payload);
     void on_synced(TrueTime now, std::size_t gateway, ByteView entry) override;
 
@@ -43,6 +44,8 @@ public:
     [[nodiscard]] const std::vector<Message>& messages(FlowId flow) const { return books_[number(flow)].messages; }
     /// When the valve's watchdog fired.
     [[nodiscard]] const std::vector<TrueTime>& fail_safes(FlowId flow) const { return books_[number(flow)].fail_safes; }
+    /// When the flow's device started, the first time too.
+    [[nodiscard]] const std::vector<TrueTime>& starts(FlowId flow) const { return books_[number(flow)].starts; }
     [[nodiscard]] std::optional<std::size_t> find(FlowId flow, ByteView payload) const;
     [[nodiscard]] bool ever_in_charge(Party party, FlowId flow) const {
         return books_[number(flow)].tenure.at(number(party)) != 0;
@@ -54,6 +57,7 @@ private:
         FlowEntry flow;
         std::vector<Message> messages;
         std::vector<TrueTime> fail_safes;
+        std::vector<TrueTime> starts;
         std::unordered_map<std::string, std::size_t> by_payload;
         std::unordered_map<Serial, std::size_t> by_serial;
         std::array<std::size_t, 2> newest{};

@@ -59,6 +59,7 @@ Witness::~Witness() = default;
 
 sim::MakeDeviceProgram Witness::watch(sim::MakeDeviceProgram make) {
     return [this, make = std::move(make)](Instant now, const ApplicationSetting& given, Address device) {
+        ledger_.device_started(now_(), device);
         return make(now, {given.directory, given.scenario, given.seed, given.clock, desk({}, given.rows)}, device);
     };
 }

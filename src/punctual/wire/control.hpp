@@ -373,8 +373,10 @@ struct HistoryReply {
     std::string loss;
     /// The gateways whose own replies are needed, and must have no gap.
     std::vector<SoleHolder> sole_holders;
-    std::vector<HistoryRow> changes;  ///< Changes of status come without their reasons, and from a little earlier too.
-    bool too_many_changes = false;    ///< There are then none.
+    /// Changes of status come without their reasons, and from a little earlier too. If fail-safe actions are asked for,
+    /// in either way, a `dropped` row here says that the valve has forgotten some.
+    std::vector<HistoryRow> changes;
+    bool too_many_changes = false;  ///< There are then none.
     static auto fields(auto& self) {
         return std::tie(self.request, self.rows, self.more, self.gap, self.loss, self.sole_holders, self.changes,
                         self.too_many_changes);

@@ -1,23 +1,8 @@
 #include "punctual/wire/fail_safe_rows.hpp"
 
-#include <sstream>
+#include <cstdlib>
 
 namespace punctual::wire {
-namespace {
-
-struct Particulars {
-    std::uint32_t forgotten = 0;
-    Serial next_serial = 0;
-};
-
-Particulars particulars_of(const HistoryRow& action) {
-    std::istringstream words(action.text);
-    Particulars found;
-    words >> found.forgotten >> found.next_serial;
-    return found;
-}
-
-}  // namespace
 
 HistoryRow fail_safe_row(const FailSafeEvidence& action, UtcTime at, Duration uncertainty) {
     return {.flow = action.flow,
@@ -26,10 +11,8 @@ HistoryRow fail_safe_row(const FailSafeEvidence& action, UtcTime at, Duration un
             .at = at,
             .uncertainty = uncertainty,
             .payload = action.payload,
-            .text = std::to_string(action.forgotten) + ' ' + std::to_string(action.next_serial)};
+            .text = std::to_string(action.next_serial)};
 }
-
-std::uint32_t forgotten_before(const HistoryRow& action) { return particulars_of(action).forgotten; }
 
 bool supersedes(const HistoryRow& action, const HistoryRow& other) {
     const bool of_one_start = action.serial >> fail_safe_count_bits == other.serial >> fail_safe_count_bits;
@@ -39,7 +22,7 @@ bool supersedes(const HistoryRow& action, const HistoryRow& other) {
 bool comes_after(const HistoryRow& command, const HistoryRow& action, Duration deadline) {
     // A command may be on its way as the watchdog fires. The last one before was over a deadline earlier.
     if (command.at + command.uncertainty + deadline < action.at) return false;
-    return command.serial >= particulars_of(action).next_serial;
+    return command.serial >= std::strtoull(action.text.c_str(), nullptr, 10);
 }
 
 }  // namespace punctual::wire

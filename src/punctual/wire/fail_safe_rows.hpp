@@ -3,15 +3,12 @@
 #include "punctual/core/fail_safe.hpp"
 #include "punctual/wire/control.hpp"
 
-// A stored row of a fail-safe action has the action's id for its serial, so that all copies of it are one. Its text has
-// what else the valve said: how many actions it has forgotten, and then its `next_serial`.
+// A stored row of a fail-safe action has the action's id for its serial, so that all copies of it are one. Its text is
+// the valve's `next_serial`.
 namespace punctual::wire {
 
 /// The action happened between `at` and `uncertainty` later.
 HistoryRow fail_safe_row(const FailSafeEvidence& action, UtcTime at, Duration uncertainty);
-
-/// As in `FailSafeEvidence`.
-std::uint32_t forgotten_before(const HistoryRow& action);
 
 /// Whether this action is a later one than `other`, which is of the same valve.
 bool supersedes(const HistoryRow& action, const HistoryRow& other);

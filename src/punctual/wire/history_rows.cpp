@@ -32,6 +32,20 @@ void take_dates(HistoryRow& kept, const HistoryRow& copy) {
 
 }  // namespace
 
+HistoryRow dropped_row(FlowId flow, RowKind kind, TimeSpan span) {
+    return {.flow = flow,
+            .kind = RowKind::dropped,
+            .at = span.from,
+            .uncertainty = span.to - span.from,
+            .code = number(kind)};
+}
+
+const char* loss_of_dropped(RowKind kind) {
+    return kind == RowKind::fail_safe
+               ? "the valve restarted, or was long cut off, and forgot fail-safe actions of this time"
+               : "a controller could store no rows for so long that it dropped some of this time";
+}
+
 UtcTime within_range(UtcTime time) {
     const Duration most{codec::max_ticks};
     return std::clamp(time, UtcTime{-most}, UtcTime{most});

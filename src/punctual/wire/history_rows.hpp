@@ -27,9 +27,10 @@ using DateShifts = std::set<DateShift>;
 [[nodiscard]] DateShift date_shift(Duration least, Duration most);
 [[nodiscard]] std::string to_text(const DateShifts& shifts);
 
-/// What a `dropped` row means for an answer.
-inline constexpr const char* dropped_rows_loss =
-    "a controller could store no rows for so long that it dropped some of this time";
+/// Says that rows of that kind and time may never have been stored.
+[[nodiscard]] HistoryRow dropped_row(FlowId flow, RowKind kind, TimeSpan span);
+/// What such a row means for an answer.
+[[nodiscard]] const char* loss_of_dropped(RowKind kind);
 
 /// The nearest time that a message can hold.
 [[nodiscard]] UtcTime within_range(UtcTime time);

@@ -28,3 +28,5 @@ plant_bug(taking_a_restart_for_a_loss gateway/store_tracker.cpp
     "config.folder == wire::Folder::copied" "true" history_needless_warning)
 plant_bug(warning_of_a_loss_at_every_date gateway/store_tracker.cpp
     "!loss.span.overlaps(stored)" "false" history_endless_warning)
+plant_bug(forgetting_fail_safes_in_silence mesh/ends/valve_note.cpp
+    "flash.read_valve_note(flow)" "0" history_lacks_fail_safe)

@@ -1,7 +1,5 @@
 #include "punctual/controller/history/flow_changes.hpp"
 
-#include <fmt/core.h>
-
 #include "punctual/controller/status.hpp"
 #include "punctual/wire/fail_safe_rows.hpp"
 #include "punctual/wire/history_rows.hpp"
@@ -9,7 +7,13 @@
 namespace punctual::control {
 
 void FlowChanges::take(wire::HistoryReply& reply) {
-    for (HistoryRow& change : reply.changes) add_once(changes_, std::move(change));
+    for (HistoryRow& change : reply.changes) {
+        if (change.kind == RowKind::dropped) {
+            lacks_actions_ = true;
+        } else {
+            add_once(changes_, std::move(change));
+        }
+    }
     too_many_ = too_many_ || reply.too_many_changes;
 }
 
@@ -62,19 +66,10 @@ void FlowChanges::interleave(History& answer, const HistoryQuery& query, const H
         const auto earliest = obeyed_later == obeyed.begin() ? rest : std::max(rest, obeyed_later[-1] + 1);
         const auto place = std::find_if(earliest, commands.end(), is_later);
         answer.rows.insert(answer.rows.end(), std::exchange(rest, place), place);
-        answer.rows.push_back(shown_fail_safe(*action, answer.incomplete));
+        answer.rows.emplace_back(*action).text.clear();
         answer.rows.back().serial = place == commands.begin() ? 0 : place[-1].serial;
     }
     answer.rows.insert(answer.rows.end(), rest, commands.end());
-}
-
-HistoryRow shown_fail_safe(HistoryRow action, std::string& incomplete) {
-    if (const std::uint32_t forgotten = wire::forgotten_before(action); forgotten > 0 && incomplete.empty()) {
-        incomplete = fmt::format("the valve was cut off for so long that it forgot up to {} of its fail-safe actions",
-                                 forgotten);
-    }
-    action.text.clear();
-    return action;
 }
 
 }  // namespace punctual::control

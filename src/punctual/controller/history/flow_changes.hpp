@@ -23,6 +23,8 @@ private:
 class FlowChanges {
 public:
     void take(wire::HistoryReply& reply);
+    /// Whether the valve has forgotten actions of that time.
+    [[nodiscard]] bool lacks_actions() const { return lacks_actions_; }
 
     /// As `Admissions::mark`.
     void mark(std::vector<HistoryRow>& readings) const;
@@ -33,9 +35,7 @@ public:
 private:
     std::map<Serial, HistoryRow> changes_;
     bool too_many_ = false;
+    bool lacks_actions_ = false;
 };
-
-/// Turns a stored action into the row that applications get, and notes if the valve has forgotten earlier ones.
-HistoryRow shown_fail_safe(HistoryRow action, std::string& incomplete);
 
 }  // namespace punctual::control

@@ -191,7 +191,7 @@ bool HistoryFeed::is_repeated_fail_safe(const HistoryRow& row) {
 void HistoryFeed::hand_over(HistoryPage page) {
     std::erase_if(page.rows, std::bind_front(&HistoryFeed::is_repeated_fail_safe, this));
     page.cursor = cursor();
-    if (page.incomplete.empty()) page.incomplete = doubt_;
+    if (!doubt_.empty()) page.incomplete = doubt_;
     calls_.emplace_back([take = take_, page = std::move(page)]() mutable { take(std::move(page)); });
 }
 

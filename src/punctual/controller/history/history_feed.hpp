@@ -58,7 +58,7 @@ private:
     HistoryCursor resumed_;
     UtcTime until_;  ///< Earlier rows have been given out, but for those that are `aside_`.
     BatchScan fetch_;
-    RowWindow window_{scan_, valves_};
+    RowWindow window_{scan_, lent_.directory, valves_};
     Holdings ahead_ = resumed_.ahead;
     UnbegunBatches unbegun_;
     std::vector<Aside> aside_;

@@ -203,7 +203,7 @@ void HistoryReader::complete(Job& job) const {
     const bool are_readings = job.request.with_changes == RowKind::status;
     if (are_readings) job.changes.mark(answer.rows);
     for (HistoryRow& row : answer.rows) {
-        if (row.kind == RowKind::fail_safe) row = shown_fail_safe(std::move(row), answer.incomplete);
+        if (row.kind == RowKind::fail_safe) row.text.clear();
         if (row.kind != RowKind::arrival) continue;
         if (!are_readings) row.code = 0;
         row.text.clear();
@@ -212,6 +212,9 @@ void HistoryReader::complete(Job& job) const {
         job.changes.interleave(answer, job.query, job.next_row ? &*job.next_row : nullptr,
                                deadline_of(directory_, job.query.flow));
     }
+    // It must not hide a graver warning.
+    if (answer.incomplete.empty() && job.changes.lacks_actions())
+        answer.incomplete = wire::loss_of_dropped(RowKind::fail_safe);
 }
 
 void HistoryReader::finish(Job job) {

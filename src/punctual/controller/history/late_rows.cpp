@@ -37,7 +37,7 @@ void LateRows::start_next_rows() {
             spans_.push_back({date.from - RowWindow::look_back, date.to + RowWindow::reach});
     }
     spans_ = without_overlaps(std::move(spans_));
-    window_.emplace(lent_.scan, lent_.valves);
+    window_.emplace(lent_.scan, lent_.directory, lent_.valves);
     using enum RowWindow::Standing;
     for (std::size_t i = 0; i < rows_.size(); ++i) {
         const auto holds = [&](const wire::TimeSpan& span) { return span.overlaps({rows_[i].at, rows_[i].at}); };

@@ -4,6 +4,7 @@
 
 #include "punctual/controller/control_port.hpp"
 #include "punctual/controller/history/plant_date.hpp"
+#include "punctual/wire/history_rows.hpp"
 
 namespace punctual::control {
 namespace {
@@ -94,11 +95,7 @@ wire::Notes NoteWriter::fill_batch() {
     fill(batch, changes_);
     for (; !dropped_.empty() && has_room(batch); dropped_.erase(dropped_.begin())) {
         const auto& [what, span] = *dropped_.begin();
-        batch.rows.push_back({.flow = what.first,
-                              .kind = wire::RowKind::dropped,
-                              .at = span.from,
-                              .uncertainty = span.to - span.from,
-                              .code = number(what.second)});
+        batch.rows.push_back(wire::dropped_row(what.first, what.second, span));
     }
     fill(batch, commands_);
     fill(batch, unsent_commands_);

@@ -17,6 +17,12 @@ bool ignores(const HistoryRow& row, const HistoryRow& other) {
     return is_misdated(other) && !is_misdated(row) && is_far(row, other);
 }
 
+/// What a `dropped` row means for a page, which may be of many flows.
+std::string warning_of(const HistoryRow& dropped, const Directory& lists) {
+    const auto flow = std::ranges::find(lists.flows, dropped.flow, [](const FlowEntry& each) { return each.spec.id; });
+    return (flow == lists.flows.end() ? "" : flow->name + ": ") + wire::loss_of_dropped(RowKind{dropped.code});
+}
+
 }  // namespace
 
 RowWindow::Rows& RowWindow::Flow::rows_of(RowKind kind) {
@@ -99,8 +105,8 @@ void RowWindow::give(const Place& place, UtcTime settled, HistoryPage& page) {
         return;
     }
     if (is_message && wants(RowKind::command)) return give_command(place, settled, page);
-    if (row.kind == RowKind::dropped && wants(static_cast<RowKind>(row.code)) && page.incomplete.empty())
-        page.incomplete = wire::dropped_rows_loss;
+    if (row.kind == RowKind::dropped && wants(RowKind{row.code}) && page.incomplete.empty())
+        page.incomplete = warning_of(row, lists_);
     if (!wants(row.kind)) return;
 
     // A valve repeats its receipts, and no two commands share a serial.
@@ -113,8 +119,7 @@ void RowWindow::give(const Place& place, UtcTime settled, HistoryPage& page) {
     if (row.kind == RowKind::status && first != rows.begin() && is_needless_silence(row, std::prev(first)->second.row))
         return;
     HistoryRow& given = page.rows.emplace_back(row);
-    if (row.kind == RowKind::fail_safe) given = shown_fail_safe(row, page.incomplete);
-    if (is_message) {
+    if (is_message || row.kind == RowKind::fail_safe) {
         given.code = 0;
         given.text.clear();
     }

@@ -26,8 +26,9 @@ public:
         other,  ///< It only bears on other rows.
     };
 
-    /// Both must outlive it.
-    RowWindow(const HistoryScan& scan, const NumberSet& valves) : scan_(scan), valves_(valves) {}
+    /// All three must outlive it.
+    RowWindow(const HistoryScan& scan, const Directory& lists, const NumberSet& valves)
+        : scan_(scan), lists_(lists), valves_(valves) {}
 
     /// A row of a time that was not asked for is `other`, whatever `standing` says.
     void add(HistoryRow row, Standing standing);
@@ -73,6 +74,7 @@ private:
     static void forget(const Place& place);
 
     const HistoryScan& scan_;
+    const Directory& lists_;
     const NumberSet& valves_;
     std::deque<Flow> flows_;  ///< By their numbers.
     std::priority_queue<Place, std::vector<Place>, std::greater<>> coming_;

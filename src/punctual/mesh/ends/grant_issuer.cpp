@@ -116,10 +116,10 @@ std::optional<Grant> GrantIssuer::on_refused(Instant now, FlowId flow) {
     return asked.grant;
 }
 
-std::optional<Grant> GrantIssuer::on_stored(Instant now, const FailSafeEvidence& last) {
+std::optional<Grant> GrantIssuer::on_stored(Instant now, FlowId valve, const FailSafeAnswer& answer) {
     if (is_busy(now) && now < stored_at_ + busy_spare_cost) return std::nullopt;
     stored_at_ = now;
-    return Grant{.flow = last.flow, .stored = last.id};
+    return Grant{.flow = valve, .stored = answer};
 }
 
 void GrantIssuer::on_traffic(Instant now, Direction direction) {

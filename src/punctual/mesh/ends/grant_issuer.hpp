@@ -39,7 +39,7 @@ public:
     /// Likewise for a sensor's or valve's message that fitted no serial. The report that answers has the whole of it.
     std::optional<Grant> on_refused(Instant now, FlowId flow);
     /// The answer to a valve whose fail-safe actions have been stored. Without one, the valve reports them again.
-    std::optional<Grant> on_stored(Instant now, const FailSafeEvidence& last);
+    std::optional<Grant> on_stored(Instant now, FlowId valve, const FailSafeAnswer& answer);
 
 private:
     struct Entry {

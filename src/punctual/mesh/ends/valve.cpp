@@ -31,6 +31,7 @@ Valve::Valve(Instant now, const FlowSpec& flow, Instant device_started, const En
       listener_(listener),
       clock_(clock),
       reporter_(now, flow, context.carrier, context.key, context.blocks, context.random),
+      fail_safes_(now, flow.id, context.flash, context.blocks.report()),
       next_serial_(context.flash.read_fence(flow.id)),
       fence_(next_serial_) {
     arm_watchdog(now);
@@ -63,7 +64,7 @@ void Valve::hasten_watchdog(Instant now) {
 }
 
 void Valve::on_grant(Instant now, const Grant& grant) {
-    grant.stored ? fail_safes_.on_stored(*grant.stored) : reporter_.report_from(now);
+    grant.stored ? fail_safes_.on_answer(now, *grant.stored) : reporter_.report_from(now);
 }
 
 Duration Valve::patience() const { return listener_.watchdog_time(flow_); }
@@ -294,6 +295,7 @@ void Valve::on_wakeup(Instant now) {
     run_watchdog(now);
     if (!closed_ && now >= reporter_.due()) report(now);
     if (now >= fail_safes_.due()) report_fail_safes(now);
+    fail_safes_.on_wakeup(now);
 }
 
 /// Either call to the application may throw, and the fail-safe value is then still owed.
@@ -313,7 +315,7 @@ void Valve::run_watchdog(Instant now) {
 
 void Valve::report_fail_safes(Instant now) {
     // The flow may have been removed, and a gateway that has restarted since will never answer.
-    if (closed_ && fail_safes_.is_unanswered()) return fail_safes_.give_up();
+    if (closed_ && (fail_safes_.is_empty() || fail_safes_.is_unanswered())) return fail_safes_.give_up(now);
     if (!way_up(now)) return fail_safes_.put_off(now + context_.random.between(way_up_poll / 4, way_up_poll));
     reporter_.tell_of_fail_safes(now, fail_safes_.report(now, next_serial_, context_.carrier.is_crowded()));
 }
@@ -340,7 +342,7 @@ void Valve::report(Instant now) {
 Instant Valve::next_wakeup() const {
     const Instant release = waiting_.empty() || waits_for_flash() ? never : release_time(waiting_.front());
     return std::min({release, next_fence_ ? woken_at_ + flash_poll : never, watchdog_at_, fail_safe_at_, receipts_due(),
-                     fail_safes_.due(), closed_ ? never : reporter_.due()});
+                     fail_safes_.next_wakeup(), closed_ ? never : reporter_.due()});
 }
 
 }  // namespace punctual::mesh

@@ -75,7 +75,7 @@ private:
     DeviceListener& listener_;
     const FreshClock& clock_;
     Reporter reporter_;
-    FailSafeLog fail_safes_{context_.blocks.report()};
+    FailSafeLog fail_safes_;
     KeyDoubt doubt_;
     Serial next_serial_;
     Serial fence_;                      ///< What the flash holds.

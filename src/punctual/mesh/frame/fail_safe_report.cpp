@@ -18,11 +18,13 @@ bool FailSafeReport::is_well_formed() const {
     const auto is_possible = [&](const Action& action) {
         return action.serials_since <= next_serial && action.age_ms <= codec::max_ticks / 1000;
     };
-    return value.size() <= value_size && value_size <= max_payload_bytes && !actions.empty() &&
-           std::ranges::all_of(actions, is_possible);
+    return value.size() <= value_size && value_size <= max_payload_bytes &&
+           (lost_since == RoughDate{} || actions.size() == 1) && std::ranges::all_of(actions, is_possible);
 }
 
 std::vector<FailSafeEvidence> FailSafeReport::unpack(FlowId flow, Instant sent_after, Instant now) const {
+    using enum FailSafeEvidence::Kind;
+    if (actions.empty()) return {{.flow = flow, .id = first, .kind = call}};
     Payload payload(value, {meaning});
     payload.resize(value_size);
     std::vector<FailSafeEvidence> all;
@@ -33,7 +35,8 @@ std::vector<FailSafeEvidence> FailSafeReport::unpack(FlowId flow, Instant sent_a
                        .uncertainty = now - sent_after + 1ms,
                        .payload = payload,
                        .next_serial = next_serial - serials_since,
-                       .forgotten = all.empty() ? forgotten : 0});
+                       .kind = lost_since == RoughDate{} ? action : loss,
+                       .lost_since = lost_since});
     }
     return all;
 }

@@ -8,6 +8,7 @@
 namespace punctual::mesh {
 
 /// Consecutive fail-safe actions of one valve, all with one value, as they travel in a proof's body.
+/// A loss travels alone, as an action with a `lost_since`. A report without actions is a call for the date.
 struct FailSafeReport {
     struct Action {
         std::uint64_t age_ms = 0;  ///< When the report set out, rounded down.
@@ -18,14 +19,14 @@ struct FailSafeReport {
 
     Serial next_serial = 0;  ///< Whole, for a gateway that does not know the flow's block.
     FailSafeId first{};
-    std::uint32_t forgotten = 0;  ///< As in the first `FailSafeEvidence`.
+    RoughDate lost_since{};
     Meaning meaning{};
     std::uint8_t value_size = 0;
     PayloadBytes value;  ///< Without the zeros that fill it up to `value_size`.
     std::vector<Action> actions;
 
     static auto fields(auto& self) {
-        return std::tie(self.next_serial, self.first, self.forgotten, self.meaning, self.value_size, self.value,
+        return std::tie(self.next_serial, self.first, self.lost_since, self.meaning, self.value_size, self.value,
                         self.actions);
     }
 

@@ -88,7 +88,10 @@ void code_grant(auto& io, auto& grant) {
     io.field(grant.flow, 16);
     io.field(grant.state, 3);
     io.field(grant.spare, 1);
-    io.maybe(grant.stored, [&](auto& id) { io.field(id, fail_safe_id_bits); });
+    io.maybe(grant.stored, [&](auto& answer) {
+        io.field(answer.last, FailSafeAnswer::digest_bits);
+        io.field(answer.date, 32);
+    });
 }
 
 }  // namespace
