@@ -1,6 +1,6 @@
 #include "punctual/wire/fail_safe_rows.hpp"
 
-#include <cstdlib>
+#include <charconv>
 
 namespace punctual::wire {
 
@@ -22,7 +22,9 @@ bool supersedes(const HistoryRow& action, const HistoryRow& other) {
 bool comes_after(const HistoryRow& command, const HistoryRow& action, Duration deadline) {
     // A command may be on its way as the watchdog fires. The last one before was over a deadline earlier.
     if (command.at + command.uncertainty + deadline < action.at) return false;
-    return command.serial >= std::strtoull(action.text.c_str(), nullptr, 10);
+    Serial next_serial = 0;
+    std::from_chars(action.text.data(), action.text.data() + action.text.size(), next_serial);
+    return command.serial >= next_serial;
 }
 
 }  // namespace punctual::wire
