@@ -38,3 +38,8 @@ One machine of 32 cores carries ten areas, but its 60 gateways share one disk an
 Areas that had no planned fault got about 14,000 marks. Only 1,656 fell in the 44 s of the planned faults, which is less than their share of the time, so the faults do not seem to be the cause. But the aim was none.
 
 What stands in the way is the disk's thread, which is busy three quarters of the time with a sync for every batch, and hosts that stall. The next run needs machines whose cores are their own.
+
+## Again, with shared syncs
+
+Since those runs, [one sync serves three batches](shared-syncs.md), pages are smaller, and [closed segments are packed](packed-segments.md). All three change what is on a disk when its power goes, and one machine can't drop unsynced writes.
+So: does a power cut at the peak still lose no acknowledged reading? One area answers that, on six machines for its gateways and one for its clients.
