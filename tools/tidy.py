@@ -18,6 +18,8 @@ from pathlib import Path
 
 SOURCE = Path(__file__).resolve().parents[1]
 BUILD = Path(os.environ.get("BUILD", SOURCE / "build")).resolve()
+# From this version on, the checks skip the system's headers, which took half of their time.
+CLANG, CLANG_TIDY = "clang++-22", "clang-tidy-22"
 GCC_ONLY = {"-Wno-subobject-linkage", "-Wno-shadow", "-Wshadow=local"}
 # These checks judge only the file that clang-tidy is given, or its #include lines, so a group hides or trips them.
 OWN_FILE_CHECKS = "misc-unused-using-decls", "bugprone-suspicious-include"
@@ -45,13 +47,13 @@ def units() -> Iterator[Unit]:
 
 def tidy(file: Path, flags: Iterable[str], checks: str = "") -> list[str]:
     """`checks` changes the list of .clang-tidy."""
-    return ["clang-tidy", "--quiet", f"--config-file={SOURCE}/.clang-tidy", f"--checks={checks}", str(file), "--",
-            *flags]
+    return [CLANG_TIDY, "--quiet", f"--config-file={SOURCE}/.clang-tidy", f"--checks={checks}", str(file), "--", *flags]
 
 
 def precompile_common_headers(folder: Path) -> Path:
     (folder / "common.hpp").write_text("".join(f"#include <{header}>\n" for header in COMMON_HEADERS))
-    subprocess.run(["clang++", "-std=c++20", "-w", "common.hpp", "-o", "common.pch"], cwd=folder, check=True)
+    subprocess.run([CLANG, "-std=c++20", "-w", "-fpch-instantiate-templates", "common.hpp", "-o", "common.pch"],
+                   cwd=folder, check=True)
     return folder / "common.pch"
 
 
@@ -59,9 +61,10 @@ def short_pass(source: Path, unit: Unit, precompiled: Path) -> list[str]:
     """Checks that the source compiles without its group and shadows no name, and runs the checks of its own file."""
     flags = [flag for flag in unit.flags if not re.match(r"-([OWfg]|pthread)", flag)]
     flags += ["-Wno-everything", "-Werror=shadow", "-Werror=shadow-field-in-constructor"]
+    flags += ["-include-pch", str(precompiled)]
     if MATTERS_TO_THOSE.search(source.read_text()):
         return tidy(source, flags, "-*,clang-diagnostic-shadow*," + ",".join(OWN_FILE_CHECKS))
-    return ["clang++", "-fsyntax-only", "-include-pch", str(precompiled), *flags, str(source)]
+    return [CLANG, "-fsyntax-only", *flags, str(source)]
 
 
 def run(command: list[str]) -> bool:
@@ -77,8 +80,9 @@ def main() -> int:
         sys.exit(f"{BUILD} does not compile {min(unknown)}. Configure it again.")
     groups = [unit for unit in known if len(unit.sources) > 1 and wanted.issuperset(unit.sources)]
     commands = [tidy(unit.file, unit.flags, ",".join(f"-{check}" for check in OWN_FILE_CHECKS)) for unit in groups]
-    commands += [tidy(source, unit.flags) for unit in known if unit not in groups
-                 for source in unit.sources if source in wanted]
+    # A source that several programs compile is checked once, as the first of them does.
+    alone = {source: unit for unit in reversed(known) if unit not in groups for source in unit.sources}
+    commands += [tidy(source, unit.flags) for source, unit in alone.items() if source in wanted]
     jobs = int(os.environ.get("JOBS", len(os.sched_getaffinity(0))))
     with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(jobs) as pool:
         if groups:

@@ -36,6 +36,10 @@ class PlantedViolations(ProgramTest):
     def test_a_check_of_the_group(self) -> None:
         self.assertRegex(self.findings("typedef int Number;"), r"second.cpp:1.*modernize-use-using")
 
+    def test_the_body_of_a_test_is_not_taken_for_part_of_a_systems_header(self) -> None:
+        self.assertRegex(self.findings("#include <gtest/gtest.h>\nTEST(A, B) {\ntypedef int Number;\n}"),
+                         r"second.cpp:3.*modernize-use-using")
+
     def test_a_using_declaration_that_only_a_neighbour_needs(self) -> None:
         self.assertRegex(self.findings("namespace parts { int shared(); }\nusing parts::shared;"),
                          r"second.cpp:2.*misc-unused-using-decls")

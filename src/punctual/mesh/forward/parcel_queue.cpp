@@ -64,7 +64,7 @@ std::optional<Parcel> ParcelQueue::take_failed(Instant now) {
     std::erase_if(items_, [&](const Held& held) { return held.parcel.keeps_to_slots && has_failed(held); });
     const auto failed = std::ranges::find_if(items_, has_failed);
     if (failed == items_.end()) return std::nullopt;
-    const Parcel parcel = failed->parcel;
+    Parcel parcel = failed->parcel;
     items_.erase(failed);
     return parcel;
 }
