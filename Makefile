@@ -31,12 +31,16 @@ lint: test-packages configure
 	chrt --idle 0 tools/lint
 
 # A test with a gate on many seeds plays only its own here. The ordinary build judges the rate.
+# Looking for uses of a returned function's stack, which GCC's sanitizer does not do, would take 40% longer.
 sanitize: sanitize-programs
-	PUNCTUAL_ONE_SEED=1 $(CTEST) -j $(JOBS) --test-dir build-sanitize -L "^($$(echo $(SUITES) | tr ' ' '|'))$$" -LE python
+	ASAN_OPTIONS=detect_stack_use_after_return=0 PUNCTUAL_ONE_SEED=1 $(CTEST) -j $(JOBS) --test-dir build-sanitize \
+		-L "^($$(echo $(SUITES) | tr ' ' '|'))$$" -LE python
 
+# GCC's sanitizers make a simulation nearly three times as slow as Clang's do. The build goes before the other
+# lane's tests, so that the longest sanitized tests start early.
 sanitize-programs: test-packages
-	cmake -G Ninja -B build-sanitize -DPUNCTUAL_SANITIZE=ON
-	nice -n 19 cmake --build build-sanitize -j $(JOBS) --target $(SUITES:%=test_%) -- -k 0
+	CXX=clang++-22 cmake -G Ninja -B build-sanitize -DPUNCTUAL_SANITIZE=ON
+	nice -n 10 cmake --build build-sanitize -j $(JOBS) --target $(SUITES:%=test_%) -- -k 0
 
 live: test-programs
 	$(CTEST) -j $(PLACES) --test-dir build -L '^live$$'

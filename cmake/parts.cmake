@@ -7,9 +7,9 @@ option(PUNCTUAL_SANITIZE "Build with the address and undefined-behaviour sanitiz
 if(PUNCTUAL_SANITIZE)
     set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1")
     # GCC's flow-based warnings misfire on instrumented code. The ordinary build has them.
-    add_compile_options(-fsanitize=address,undefined -fno-sanitize-recover=all -fno-omit-frame-pointer -w)
+    add_compile_options(-fsanitize=address,undefined,vptr -fno-sanitize-recover=all -fno-omit-frame-pointer -w)
     add_compile_definitions(_GLIBCXX_ASSERTIONS)
-    add_link_options(-fsanitize=address,undefined)
+    add_link_options(-fsanitize=address,undefined,vptr)
 endif()
 
 # Everything but the tests.
