@@ -5,6 +5,7 @@ from collections.abc import Callable
 from typing import Any
 
 from case_test import Report, on_time_share, share, valves_share
+from cores import reserves_cores
 from known_issue import above, at_least, below, equal_to
 from program import SOURCE, ProgramTest, event_text
 from seed_gates import FIRST_SEED, Gate, expect_on_most_seeds, expect_on_some_seeds
@@ -34,6 +35,7 @@ class Site(ProgramTest):
 class Hall(Site):
     kind = "hall"
 
+    @reserves_cores(1)
     def test_known_issue_its_loops_outlast_an_overload(self) -> None:
         self.write(self.events_of("overload"))
         expect_on_most_seeds(self.play(valves_share), Gate(1), right=above(0.95))
@@ -45,6 +47,7 @@ class Hall(Site):
 class Works(Site):
     kind = "works"
 
+    @reserves_cores(1)
     def test_a_calm_plant_promises_what_arrives_on_time(self) -> None:
         two_radios = "--set=radio.gateway_radios=2"
         self.write([])
@@ -52,12 +55,14 @@ class Works(Site):
         expect_on_most_seeds(self.play(lambda report: on_time_share(report) - share(report), two_radios), Gate(1),
                              right=below(0.02))
 
+    @reserves_cores(1)
     def test_known_issue_what_is_on_time_is_promised_if_a_tenth_of_all_frames_is_lost(self) -> None:
         self.write([{"type": "loss", "at_s": 0, "drop": 0.1}])
         expect_on_most_seeds(self.play(on_time_share), Gate(1), right=above(0.9))
         expect_on_some_seeds(self.play(share), Gate(1, most_wrong=1), right=above(0.97), at_worst=above(0.6),
                              search_to=4)
 
+    @reserves_cores(1)
     def test_known_issue_a_gateway_that_dies_a_minute_after_the_start_leaves_its_cell_a_way(self) -> None:
         self.write([{"type": "power_off", "at_s": 55, "devices": ["GW-4"]}])
         expect_on_some_seeds(self.play(on_time_share), Gate(1, most_wrong=1), right=above(0.95), at_worst=above(0.7),
