@@ -12,9 +12,9 @@ A model traced each with a build that printed every plan, report, drop and chang
 | 430424 | A fast sensor whose budget was spent | Such a flow sends again once it has been shed for 20 s. Its hop took it back after 17 s, and shed it again 6 s later | The 20 s count from the first time |
 | 430115 | The same | It was first shed 17 s before the end | None |
 
-**The hop keys.** `Splits.DevicesThatTookBothSidesHopKeysReturnAfterTheHeal` builds the first. Before the change, a sensor carried nothing in the last 20 s on 6 of 6 seeds, and afterwards all are back 20 s after the heal on 40 of 40.
+**The hop keys.** `SplitAfterARevocation.DevicesThatTookBothSidesHopKeysReturnAfterTheHeal` builds the first. Before the change, a sensor carried nothing in the last 20 s on 6 of 6 seeds, and afterwards all are back 20 s after the heal on 40 of 40.
 The other remedy was for a lost device to forget the keys that it has left. That also works if the other side never returns, but it lets a gateway with old lists lead a device back to a revoked key, so it was not built.
-Only the gateways that see the dispute know of it. If all of them restart before the new key has started, those devices still need a restart.
+Only the gateways that see the dispute know of it. If the other side never returns, those devices still need a restart, which is a known issue.
 
 **The first 20 s.** One reading a second from the start would end seed 430115's failure. It was not built: it takes heartbeats from every shed flow in an overload, and that silence is a [choice](bugs/marked-sensor-stays-shed-on-a-nearly-full-hop.md) that ends by itself.
 

@@ -247,25 +247,46 @@ TEST_F(Splits, AValveIsSoonCommandedWhicheverWiresAreCutIfAControllerKeepsAMajor
 }
 
 /// A device never returns to a hop key that it has left, and the side whose key it left may be the one that prevails.
-TEST_F(Splits, DevicesThatTookBothSidesHopKeysReturnAfterTheHeal) {
-    gateways_apart(0.5);
+class SplitAfterARevocation : public Splits {
+protected:
+    SplitAfterARevocation() {
+        gateways_apart(0.5);
+        for (const double y : {-0.6, -0.3, 0.3, 0.6}) sensors.push_back(flow(0.8, y, reading));
+        replaced_ = repeater(0.8, 0);
+        // The new key waits for this one's confirmation, so each side comes to make its own.
+        happens(20s, 1h, event::PowerOff{{replaced_}});
+    }
+    void play(Duration healed_at) {
+        sim::Simulation& simulation = begin(123s);
+        swarm::Installer installer(simulation);
+        run_until(20s);
+        installer.replace(replaced_);
+        run_until(21s);
+        const std::size_t partition = split();
+        run_until(healed_at);
+        simulation.network().heal(partition);
+        end();
+    }
+
     std::vector<FlowId> sensors;
-    for (const double y : {-0.6, -0.3, 0.3, 0.6}) sensors.push_back(flow(0.8, y, reading));
-    const std::size_t replaced = repeater(0.8, 0);
-    // The new key waits for this one's confirmation, so each side comes to make its own.
-    happens(20s, 1h, event::PowerOff{{replaced}});
+
+private:
+    std::size_t replaced_ = 0;
+};
+
+TEST_F(SplitAfterARevocation, DevicesThatTookBothSidesHopKeysReturnAfterTheHeal) {
     // The majority's further plan makes its notice the latest.
     happens(45s, 1h, event::PowerOff{{2}});
-    sim::Simulation& simulation = begin(123s);
-    swarm::Installer installer(simulation);
-    run_until(20s);
-    installer.replace(replaced);
-    run_until(21s);
-    const std::size_t partition = split();
-    run_until(70s);
-    simulation.network().heal(partition);
-    end();
+    play(70s);
     EXPECT_GE(least_arrived(sensors, 90s, 120s), 0.95);
+}
+
+TEST_F(SplitAfterARevocation, KnownIssueShutsADeviceOutIfTheSideWhoseKeyItTookNeverReturns) {
+    happens(45s, 1h, event::PowerOff{{majority, majority + 1}});
+    play(70s);
+    const auto out = std::ranges::count_if(sensors, [&](FlowId sensor) { return arrived(sensor, 90s, 120s) < 0.95; });
+    expect_on_some_seeds(static_cast<double>(out), {.seeds = 1, .most_wrong = 1},
+                         {.right = 0, .at_worst = testing::Le(4)});
 }
 
 TEST_F(Splits, KnownIssueEachSidePlansForTheOthersDevices) {
