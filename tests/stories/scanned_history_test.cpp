@@ -173,6 +173,15 @@ TEST_F(ScannedHistory, HasEachRowOnceThroughStepsOfEveryClock) {
     EXPECT_GT(check_scans(begin(150s), true), 10'000);
 }
 
+// Commands are so frequent that some are under way while the gateways and the controller follow each step.
+TEST_F(ScannedHistory, HasACommandOnceIfTheClocksStepBeforeItsOutcomeIsKnown) {
+    two_gateways();
+    gateway(0, 0);
+    flow(1, 0, {.direction = Direction::down, .period = 30ms, .deadline = 250ms, .q = 0.95});
+    for (Duration at = 30s; at < 130s; at += 20'030ms) happens(at, 10s, event::ClockStep{{0, 1, 2}, -1h});
+    EXPECT_GT(check_scans(begin(140s), true), 1'000);
+}
+
 TEST_F(ScannedHistory, GivesRowsOfTheAskedTimeInOrderAndAsEachFlowHasThem) {
     const std::vector<FlowId> flows = grid(3);
     happens(45s, 3s, event::Obstruct{{device_of(flows[0]), device_of(flows[4])}, 100});

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "punctual/controller/explain/hearsay.hpp"
+#include "punctual/controller/history/plant_date.hpp"
 #include "punctual/core/valve_verdict.hpp"
 
 namespace punctual::control {
@@ -638,7 +639,7 @@ void ValveFlow::end(Sent& command, CommandOutcome outcome, std::string_view why)
     around().notes.add({.flow = spec().id,
                         .kind = RowKind::command,
                         .serial = command.serial,
-                        .at = around().time_of_day(command.issued),
+                        .at = date_of_command(around().gateways, around().now, around().time_of_day(command.issued)),
                         .payload = command.payload,
                         .code = number(outcome),
                         .text = wire::issuer_name(around().config.name, command.caller)});

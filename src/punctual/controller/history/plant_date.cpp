@@ -1,7 +1,12 @@
 #include "punctual/controller/history/plant_date.hpp"
 
+#include "punctual/core/status_timing.hpp"
+
 namespace punctual::control {
 namespace {
+
+/// Gateways follow a step of the clocks within a few pings of each other. A smaller step than this parts no rows.
+constexpr Duration following_a_step = 1s;
 
 const GatewayLink* dating(const GatewayLinks& gateways, Instant now) {
     const auto found =
@@ -25,6 +30,15 @@ std::optional<UtcTime> present_date(const GatewayLinks& gateways, Instant now, U
     const UtcTime date = *link->date + (now - link->pulse_at);
     const UtcTime latest = *link->date + (now - link->current_to()) + link->date_error;
     return std::max(date - link->date_error, std::min(assumed, latest));
+}
+
+UtcTime date_of_command(const GatewayLinks& gateways, Instant now, UtcTime date) {
+    const GatewayLink* link = dating(gateways, now);
+    if (link == nullptr || link->date_steps.empty()) return date;
+    const auto [from, by] = link->date_steps.back();
+    const Duration since = date - (from + by);
+    const bool is_near = since < following_a_step && since > -(longest_life + receipt_wait);
+    return is_near && std::chrono::abs(by) > following_a_step ? date - by : date;
 }
 
 UtcTime lowest_date_since(const GatewayLinks& gateways, UtcTime date) {

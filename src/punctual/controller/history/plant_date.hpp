@@ -12,6 +12,10 @@ std::optional<UtcTime> latest_date(const GatewayLinks& gateways, Instant now, In
 std::optional<Instant> latest_instant(const GatewayLinks& gateways, Instant now, UtcTime date);
 /// Of the dates that it may be now, the nearest to `assumed`, which so settles a tie between two gateways' clocks.
 std::optional<UtcTime> present_date(const GatewayLinks& gateways, Instant now, UtcTime assumed);
+/// The date for the row of a command that the present clock says was issued at `date`. Only a receipt that is dated
+/// after a step of the clocks tells of its other date. So a command keeps to the old clock until all gateways have left
+/// that.
+UtcTime date_of_command(const GatewayLinks& gateways, Instant now, UtcTime date);
 /// The lowest date that the clocks have shown since they first showed this one, by the steps that any gateway tells of.
 UtcTime lowest_date_since(const GatewayLinks& gateways, UtcTime date);
 /// The most by which two gateways' dates of one moment differ.
