@@ -52,3 +52,7 @@ class KnownIssues(ProgramTest):
         tests = {name for pattern in ("tests/**/*.cpp", "tests/**/*.py") for file in SOURCE.glob(pattern)
                  for name in re.findall(rf"(?:^TEST\w*\(\w+,\s*|def )({EXPECTED_FAILURE})", file.read_text(), re.M)}
         self.assertEqual(set(re.findall(EXPECTED_FAILURE, self.page)), tests)
+
+    def test_every_line_names_a_test(self) -> None:
+        self.assertEqual([line for line in self.page.splitlines()
+                          if line.startswith("- ") and not re.search(EXPECTED_FAILURE, line)], [])
