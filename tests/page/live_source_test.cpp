@@ -91,14 +91,15 @@ TEST(LiveSource, AValvesLoadFollowsItsCommandsIntoAnAlarm) {
 
 /// A page that watches one sensor beside three gateways, some of which are off from 40 to 50 s.
 struct WatchedOutage {
-    static Plant small_plant() {
+    static Plant small_plant(Direction direction) {
         sim::PlantBuilder builder;
         for (const double east : {0, -5, -10}) builder.add_device(Role::gateway, {east, 0});
-        builder.add_flow(builder.add_device(Role::sensor, {5, 0}), {.period = 250ms, .deadline = 500ms, .q = 0.9});
+        builder.add_flow(builder.add_device(direction == Direction::up ? Role::sensor : Role::actuator, {5, 0}),
+                         {.direction = direction, .period = 250ms, .deadline = 500ms, .q = 0.9});
         return builder.plant;
     }
-    explicit WatchedOutage(const DeviceIndexes& off)
-        : simulation(plant, {.events = {{40s, 10s, event::PowerOff{off}}}}) {
+    explicit WatchedOutage(const DeviceIndexes& off, Direction direction = Direction::up)
+        : plant(small_plant(direction)), simulation(plant, {.events = {{40s, 10s, event::PowerOff{off}}}}) {
         simulation.run_for(1s);
         observer.act([&](ControlPort& port) { live = std::make_unique<LiveSource>(plant, port, UtcTime{}); });
     }
@@ -109,7 +110,7 @@ struct WatchedOutage {
         }
     }
 
-    Plant plant = small_plant();
+    Plant plant;
     sim::Simulation simulation;
     sim::ControllerNode& observer = simulation.add_controller({.name = "page", .role = ControllerRole::observer});
     std::unique_ptr<LiveSource> live;
@@ -134,6 +135,20 @@ TEST(LiveSource, LeavesMissesAndBudgetBlankUntilReadingsShowWhatAnOutageCost) {
     EXPECT_EQ(flow_at(46)["budget_left"], nullptr);
     page.watch_until(80s);
     EXPECT_GT(flow_at(46)["missed"], 10);
+}
+
+TEST(LiveSource, TheAlarmOfAPausedControllerNamesItAndNotTheGateways) {
+    WatchedOutage page({2}, Direction::down);
+    page.watch_until(25s);
+    page.simulation.controller().pause();
+    page.watch_until(35s);
+    page.simulation.controller().resume();
+    page.watch_until(39s);
+    for (int step = 26; step <= 35; ++step) {
+        const json alarms = json::parse(moment_document(page.live->source(), step))["alarms"];
+        ASSERT_EQ(alarms.size(), 1U) << step;
+        EXPECT_THAT(alarms[0]["title"].get<std::string>(), testing::HasSubstr("controller")) << step;
+    }
 }
 
 TEST(LiveSource, ATimeThatItDidNotSeeIsShownAsNotKnown) {
