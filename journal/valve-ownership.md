@@ -76,6 +76,15 @@ And a command that waited for the votes of a `take_over` was put down to its con
 - **"A quick handover only gains."** The new holder's opening moved the gateway's window of serials, and the old holder's last receipt was then dropped as forged. Its command ended `unknown`, and the successor went on from an older value. The tester saw that in 1 of 95 sends. The window now keeps the term before for receipts, as it did for heartbeats.
 - **Turns for all who wait.** To let primaries ask before standbys made every takeover beside a second standby 40 ms slower. Now only the controller that was last ousted gets a lead.
 
+## When every disk is lost
+
+The swarm's seeds 2247 and 61794 failed `serial_reused` at 0c33504d. They were 2 of 454 small trials in which a valve restarts. In both, all stores were replaced while the controller and the valve restarted.
+The new controller then wins term 1 before the valve has shown its serial. A valve that had run on would refuse those serials, and so cause a higher term. One that has restarted has only its fence, the term's first command, and obeys them.
+No row with the old serials is left, so history was right. But a story shows worse: if the old controller was only paused, and returns while its serials are still the higher, the valve obeys it. That is a known issue.
+
+Two cures are on paper only, since the fault is beyond one disk at a time, and both change every plant's first start. A controller that knows no term could hold its commands until the valve has reported.
+Or it could draw its first term at random: terms need only differ, since the valve's report lifts a lower one. Neither helps if all disks go back to a backup that has an earlier term.
+
 ## What it costs
 
 - Without a majority of whole gateways, no new controller can command. A valve in the cell of a minority has no controller during a split, unless its holder is on that side. Before, a standby there took it.

@@ -1,4 +1,5 @@
 #include "stories/story.hpp"
+#include "support/known_issue.hpp"
 #include "support/seed_gates.hpp"
 
 namespace punctual::disks_test {
@@ -198,6 +199,25 @@ TEST_F(Disks, LosingAllAtOnceIsReported) {
     happens(40s, 1s, event::PowerOff{{0, 1, 2, 3}, Disk::empty});
     begin(73s);
     EXPECT_EQ(end().tally.at("history_answers_unsure"), flows.size());
+}
+
+class AllDisks : public Story {};
+
+TEST_F(AllDisks, KnownIssueThatAreLostAsAValveRestartsLetItObeyAReplacedController) {
+    two_gateways();
+    const FlowId valve = flow(1, 0, command);
+    trial.standby = true;
+    trial.mishaps = {{swarm::Mishap::Kind::standby_off, 29s, 4s}, {swarm::Mishap::Kind::controller_paused, 30s, 25s}};
+    happens(30s, 2s, event::PowerOff{{0, 1}});
+    for (const std::size_t lost : {0, 1})
+        trial.folder_faults.push_back({swarm::FolderFault::Kind::new_machine, 31s, lost});
+    happens(30s, 20s, event::PowerOff{{device_of(valve)}});
+    begin(130s);
+    const swarm::Outcome outcome = run().finish();
+    std::vector<std::string> broken;
+    for (const auto& [kind, failure] : outcome.failures.kinds) broken.push_back(kind);
+    expect_known_issue(broken,
+                       {.right = testing::IsEmpty(), .at_worst = testing::IsSubsetOf({"serial_reused", "unfenced"})});
 }
 
 }  // namespace
