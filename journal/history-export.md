@@ -62,8 +62,20 @@ A valve reports a fail-safe action until that is confirmed. The copies may be fa
 The cursor now has each valve's latest run of ids, which are consecutive within a start. That costs about 40 digits for each valve that has failed safe while it was followed, so up to 7 kB on Marrowind.
 Letting entries age out would bound that, but leave the fault for a valve that is cut off for longer. Asking history for earlier copies can't find one whose disk is gone.
 
+## Commands under way in a step
+
+New seeds of the stories showed a command twice on 7 seeds of 40. The controller dated its row once the outcome was known, by the new clock. Its receipt had the old date, from a gateway that could not know of the step yet. So neither row told of the other.
+
+| the command's date, or the change | `…ThroughStepsOfEveryClock`, the 7 seeds | five steps and their returns after 1, 3 or 10 s: runs of 60 with a repeat |
+|---|---|---|
+| by the clock at its outcome | 7 fail | 15 |
+| by the clock at its issue | 5 fail, since gateways follow a step up to 0.3 s apart | |
+| by the old clock until 1 s after the step (`date_of_command`) | none | 13, all with a return after 1 s |
+| and a batch that is only partly late is read again, since it hid the command from its late receipt | | 3 of 90 |
+
 ## Limits
 
+- A command can still come twice if the clocks are set back, return within 3 s, and the follower dies within those 3 s. Its receipt then goes out in its place, and the cursor does not cover the receipt's time.
 - A cursor has only the run of fail-safe ids that each valve's last given action is in. A copy from an earlier start of the valve that is stored late, after a resumption and a step of the clocks, would come again.
 - The third fault remains for a batch whose rows straddle the cursor's time, if every gateway with a copy is away at the resumption and the follower dies again before one returns. For acknowledged rows that takes two gateways, and the follower then warns.
 - Copies that are dated over 5 s apart without a noted step or difference of the clocks are both printed.

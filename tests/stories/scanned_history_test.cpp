@@ -178,8 +178,11 @@ TEST_F(ScannedHistory, HasACommandOnceIfTheClocksStepBeforeItsOutcomeIsKnown) {
     two_gateways();
     gateway(0, 0);
     flow(1, 0, {.direction = Direction::down, .period = 30ms, .deadline = 250ms, .q = 0.95});
-    for (Duration at = 30s; at < 130s; at += 20'030ms) happens(at, 10s, event::ClockStep{{0, 1, 2}, -1h});
-    EXPECT_GT(check_scans(begin(140s), true), 1'000);
+    for (Duration at = 30s; at < 130s; at += 30'030ms) {
+        happens(at, 10s, event::ClockStep{{0, 1, 2}, -1h});
+        happens(at + 20s, 1s, event::ClockStep{{0, 1, 2}, 1h});
+    }
+    EXPECT_GT(check_scans(begin(150s), true), 1'000);
 }
 
 TEST_F(ScannedHistory, GivesRowsOfTheAskedTimeInOrderAndAsEachFlowHasThem) {

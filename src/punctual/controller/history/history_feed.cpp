@@ -152,7 +152,7 @@ void HistoryFeed::start_late_rows(Instant now) {
     std::vector<HistoryRow> rows;
     for (const Aside& batch : aside_) {
         if (must_wait(batch)) continue;
-        request.known.add(batch.id);
+        const std::size_t rows_before = rows.size();
         unbegun_.begin(batch.id);
         if (batch.is_ahead) ahead_.add(batch.id);
         for (const HistoryRow& row : batch.rows) {
@@ -162,6 +162,8 @@ void HistoryFeed::start_late_rows(Instant now) {
             if (!is_late || (row.at + RowWindow::look_back >= until_ && row.at - RowWindow::look_back <= until_))
                 window_.add(row, is_late ? given : due);
         }
+        // A row that is not late may be the one that a late row gives way to, so its batch is read again.
+        if (rows.size() - rows_before == batch.rows.size()) request.known.add(batch.id);
     }
     std::erase_if(aside_, std::not_fn(must_wait));
     late_.emplace(lent_, std::move(rows), std::move(before), std::move(request));

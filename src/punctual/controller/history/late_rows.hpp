@@ -18,7 +18,8 @@ public:
         std::uint64_t& last_scan_id;
     };
 
-    /// `cursor` is without the rows' own batches. `request` has the kinds to ask for, and those batches as known.
+    /// `cursor` is without the rows' own batches. `request` has the kinds to ask for, and knows the wholly late
+    /// batches.
     LateRows(const Lent& lent, std::vector<HistoryRow> rows, HistoryCursor cursor, wire::ScanRequest request);
 
     void on_reply(Instant now, const GatewayLink& from, const wire::ScanReply& reply);
