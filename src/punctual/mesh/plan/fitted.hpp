@@ -239,7 +239,8 @@ struct Fitted {
         /// What a command keeps back for a failure. More costs a full gateway readings, and less costs it commands.
         double slack_in_hand = 30;
         /// A relay's appointments are less full than a gateway's, and later hops may have no clear window at all.
-        double relay_slack_in_hand = 80;
+        /// With 80, readings of priority 3 cost a valve its promise more often (journal/mesh-screening-rules.md).
+        double relay_slack_in_hand = cycle_ticks * 0.6;
         double random_window_cost = 3;  ///< At random, so that senders that have collided part.
         double chebyshev = 0;           ///< As for `Upward`.
     } downward;
