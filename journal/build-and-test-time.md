@@ -72,7 +72,36 @@ The estimate had been 370 core-minutes. It had guessed 30 for the sanitized test
 - **All lanes had the same priority,** so lint slowed the sanitized build and the long tests, which then ran on alone. Now those run at nice 19, and lint at the idle priority below them.
 - **The controller's tests have hot loops of their own.** At `-Og` one took over 4.5 core-minutes under the sanitizers, against 18 s without. That program is at `-O1` again.
 
-The next lever is lint's short pass over the product's sources, an estimated 20 core-minutes, which checks little but that each compiles alone.
+## From 15.4 minutes to under 15
+
+The suite then grew to 3,931 tests, and took 15.4 minutes and about 460 core-minutes. The cores were full throughout, so only less work could help.
+These are processor times on a machine with four times more work than cores.
+
+| change | before | after |
+|---|---|---|
+| The sanitized tests built by Clang 22, in place of GCC 12: one story, which takes 1.4 s without sanitizers | 15.5 s | 5.8 s |
+| The same, all 2,358 tests | 110 core-minutes, in the run above | 41. The build takes 46, as before |
+| clang-tidy 22 in place of 14, on a group of the mesh and one of stories | 17 and 28 s | 15 and 14 s |
+| Templates instantiated in the short passes' precompiled header, on ten sources | 29 s | 24 s with Clang 14, and 27 with 22 |
+| All of lint, which also checks a source once if several programs compile it | 91 core-minutes, in the run above | 61 |
+
+Three changes only move work, and were not measured by themselves. The sanitized build goes before the tests. A test of one large run reserves one core, and not five.
+And seeds are played in any order: two tests with the same runs used to go in step, one of them waiting with its five cores.
+
+**The sanitizers.** GCC's checks keep small functions from being inlined, and the protocol is full of them: `std::chrono::round` led the profile. A small loop of such code took 0.02 s plain, 0.52 with GCC's sanitizers and 0.13 with Clang's.
+
+| tried | result |
+|---|---|
+| GCC at `-O2`, or without the checks of null and alignment | 0.46 and 0.44 s on that loop |
+| Short stacks for allocations, or a small quarantine | 14.8 and 16.4 s on the story. **Wrong guess:** the sanitizers' libraries had only 7% of the time |
+| Clang's search for uses of a returned function's stack | 8.2 s on the story. It is off, as it was with GCC |
+
+A small program with nine planted faults was built with the same options by both compilers, and both caught all nine: overflows of the heap, the stack, a vector's size and an integer, a use after freeing and after a scope, a leak, a long shift and a wrong downcast.
+Clang leaves the last out of `undefined`, so `vptr` is now named.
+
+**Lint.** The later clang-tidy does not search the system's headers, whose findings were thrown away anyway. `tests/lint` shows that a test's body, which comes of a system's macro, is still checked.
+Of the old 87 checks, 86 remain. `performance-inefficient-vector-operation` now wants `reserve` before short loops all over the code, and is off. Of 46 new checks, 33 found nothing and are on.
+What is left of lint's time is parsing, three fifths of it in the project's own headers. A precompiled header for what all of a group's sources include would spare 28% of those bytes, and was not built.
 
 ## The quick comparison
 
