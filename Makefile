@@ -55,7 +55,7 @@ test-programs: test-packages configure
 
 # After `make test`, keeps the times of its slow tests, by which a new build folder starts the longest first.
 durations:
-	awk 'NF == 3 && $$3 >= 15 { print $$1, 1, int($$3) }' build/Testing/Temporary/CTestCostData.txt | sort > tests/durations.txt
+	awk 'NF == 3 && $$3 >= 5 { print $$1, 1, int($$3) }' build/Testing/Temporary/CTestCostData.txt | sort > tests/durations.txt
 
 figures: build
 	tools/install-packages packages-test.txt
