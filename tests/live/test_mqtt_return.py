@@ -32,8 +32,9 @@ class MqttReturn(ServingTest):
         return self.start("-c", file, program=Path(shutil.which("mosquitto") or "/usr/sbin/mosquitto"))
 
     def published(self) -> bytes:
-        command = ["mosquitto_sub", "-h", "127.0.0.1", "-p", str(self.port), "--cafile", str(self.trusted),
-                   "-t", "punctual/readings/#", "-C", "1", "-W", "1"]
+        """mosquitto_sub can hang for minutes if its own time runs out just as a message comes."""
+        command = ["timeout", "-s", "KILL", "5", "mosquitto_sub", "-h", "127.0.0.1", "-p", str(self.port),
+                   "--cafile", str(self.trusted), "-t", "punctual/readings/#", "-C", "1", "-W", "1"]
         return subprocess.run(command, capture_output=True).stdout
 
     def test_it_waits_behind_a_forwarder_and_rests_while_the_broker_is_away(self) -> None:
