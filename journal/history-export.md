@@ -75,7 +75,7 @@ New seeds of the stories showed a command twice on 7 seeds of 40. The controller
 
 ## Limits
 
-- A command can still come twice if the clocks are set back, return within 3 s, and the follower dies within those 3 s. Its receipt then goes out in its place, and the cursor does not cover the receipt's time.
+- A command can still come twice if the clocks are set back, return within 3 s, and the follower dies within those 3 s. Its receipt then goes out in its place, and the cursor does not cover the receipt's time. It is a known issue, whose story repeats 3 or 4 commands on 38 seeds of 40.
 - A cursor has only the run of fail-safe ids that each valve's last given action is in. A copy from an earlier start of the valve that is stored late, after a resumption and a step of the clocks, would come again.
 - The third fault remains for a batch whose rows straddle the cursor's time, if every gateway with a copy is away at the resumption and the follower dies again before one returns. For acknowledged rows that takes two gateways, and the follower then warns.
 - Copies that are dated over 5 s apart without a noted step or difference of the clocks are both printed.

@@ -5,6 +5,7 @@
 #include "stories/story.hpp"
 #include "support/first_seed.hpp"
 #include "support/known_issue.hpp"
+#include "support/seed_gates.hpp"
 
 namespace punctual {
 namespace {
@@ -183,6 +184,24 @@ TEST_F(ScannedHistory, HasACommandOnceIfTheClocksStepBeforeItsOutcomeIsKnown) {
         happens(at + 20s, 1s, event::ClockStep{{0, 1, 2}, 1h});
     }
     EXPECT_GT(check_scans(begin(150s), true), 1'000);
+}
+
+// At the step back, a receipt goes out in place of a command whose row is not judged yet.
+TEST_F(ScannedHistory, KnownIssueACommandComesTwiceIfTheFollowerDiesAsTheClocksReturn) {
+    two_gateways();
+    gateway(0, 0);
+    flow(1, 0, {.direction = Direction::down, .period = 30ms, .deadline = 250ms, .q = 0.95});
+    happens(30s, 1s, event::ClockStep{{0, 1, 2}, -1h});
+    Historian follower(begin(60s), "follower");
+    for (const Duration until : {32s, 50s}) {
+        follower.follow_anew(RowKind::command);
+        run_until(until);
+    }
+    std::set<Serial> serials;
+    for (const HistoryRow& row : follower.followed) serials.insert(row.serial);
+    EXPECT_GT(serials.size(), 1'000);
+    expect_on_some_seeds(static_cast<double>(follower.followed.size() - serials.size()), {.seeds = 1, .most_wrong = 1},
+                         {.right = 0, .at_worst = testing::Le(10)});
 }
 
 TEST_F(ScannedHistory, GivesRowsOfTheAskedTimeInOrderAndAsEachFlowHasThem) {
