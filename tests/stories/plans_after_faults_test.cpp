@@ -66,7 +66,7 @@ TEST_F(PlansAfterFaults, KeepADeviceThatJoinsWhileANewHopKeyIsOnItsWay) {
 }
 
 // Each turn revokes a spare repeater and changes another flow, so the new plan has other slots and another key.
-TEST_F(PlansAfterFaults, SilenceNoBystanderAsTheyStart) {
+TEST_F(PlansAfterFaults, KnownIssueAFewSilenceABystanderAsTheyStart) {
     constexpr int turns = 25;
     constexpr Duration turn = 6s;
     gateway(0, 0);
@@ -93,6 +93,7 @@ TEST_F(PlansAfterFaults, SilenceNoBystanderAsTheyStart) {
         silences += least_arrived(sensors, at, at + 500ms) == 0 ? 1 : 0;
     expect_on_most_seeds(silences, {.seeds = 6, .most_wrong = 2, .more_per_wrong = 4},
                          {.right = testing::Le(3), .at_worst = testing::Le(12)});
+    expect_on_some_seeds(silences, {.seeds = 1, .most_wrong = 1}, {.right = 0, .at_worst = testing::Le(12)}, 50);
 }
 
 class LastGateway : public Story, public testing::WithParamInterface<int> {};
