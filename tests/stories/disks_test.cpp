@@ -1,5 +1,4 @@
 #include "stories/story.hpp"
-#include "support/known_issue.hpp"
 #include "support/seed_gates.hpp"
 
 namespace punctual::disks_test {
@@ -203,7 +202,7 @@ TEST_F(Disks, LosingAllAtOnceIsReported) {
 
 class AllDisks : public Story {};
 
-TEST_F(AllDisks, KnownIssueThatAreLostAsAValveRestartsLetItObeyAReplacedController) {
+TEST_F(AllDisks, ThatAreLostAsAValveRestartsDoNotLetItObeyAReplacedController) {
     two_gateways();
     const FlowId valve = flow(1, 0, command);
     trial.standby = true;
@@ -213,11 +212,9 @@ TEST_F(AllDisks, KnownIssueThatAreLostAsAValveRestartsLetItObeyAReplacedControll
         trial.folder_faults.push_back({swarm::FolderFault::Kind::new_machine, 31s, lost});
     happens(30s, 20s, event::PowerOff{{device_of(valve)}});
     begin(130s);
-    const swarm::Outcome outcome = run().finish();
-    std::vector<std::string> broken;
-    for (const auto& [kind, failure] : outcome.failures.kinds) broken.push_back(kind);
-    expect_known_issue(broken,
-                       {.right = testing::IsEmpty(), .at_worst = testing::IsSubsetOf({"serial_reused", "unfenced"})});
+    end();
+    EXPECT_EQ(arrived(valve, 31s, 120s), 0);
+    EXPECT_GT(arrived(valve, 60s, 120s, swarm::Party::standby), 0.9);
 }
 
 }  // namespace

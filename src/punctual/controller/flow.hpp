@@ -156,6 +156,7 @@ protected:
     void inherit_ledger(const SavedBudget& saved);
     /// Call it for every checkpoint.
     void learn_past(const SavedBudget& saved) { past_.on_saved(saved.since_loss); }
+    [[nodiscard]] bool past_is_unknown() const { return past_.since_loss().to_come > 0 || past_is_unread(); }
     /// As `save`, for the sake of others' accounts alone.
     void save_again();
     /// It is admitted, or will be as soon as its checkpoint is kept.
@@ -196,7 +197,6 @@ private:
     bool outruns_escrow(Lookout& lookout) const;
     /// Whether a majority answers, but too few of those gateways are sure that they have lost no checkpoint.
     [[nodiscard]] bool past_is_unread() const;
-    [[nodiscard]] bool past_is_unknown() const { return past_.since_loss().to_come > 0 || past_is_unread(); }
     /// Whether the flow's messages have been on time often or long enough to overrule the mesh's verdict.
     [[nodiscard]] bool refutes(Cause verdict) const;
     bool misses_too_often(Lookout& lookout);

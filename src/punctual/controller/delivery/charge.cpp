@@ -16,6 +16,8 @@ constexpr Duration insistence = 2s;
 constexpr Duration longest_stranding = 2 * timing::way_down_gap;
 // A holder asks for a new term when its own has only so many serials left.
 constexpr Serial spare_serials = serial_block;
+// A random leap over terms that may have been lost lands on the valve's own once in so many times.
+constexpr Term longest_leap = 1 << 12;
 // A primary that starts at about the same time as its standby goes first.
 constexpr Duration standby_courtesy = 2s;
 // So does one that opens a valve at the same moment.
@@ -203,11 +205,11 @@ bool Charge::review(Lookout& lookout, const Need& need) {
         return false;
     }
     if (has_won()) return true;
-    ask();
+    ask(need.terms_may_be_lost);
     return false;
 }
 
-void Charge::ask() {
+void Charge::ask(bool terms_may_be_lost) {
     const wire::Interest asked = interest();
     const bool ousts = is_said(std::bind_front(&Charge::rival_holds, this));
     // A gateway that has voted for a rival says more once the rival has won or withdrawn.
@@ -220,7 +222,10 @@ void Charge::ask() {
     const Term highest = std::max(highest_term(), last_asked_);
     // A new term costs the valve a write to its flash, and some programs open a valve for each command.
     const bool resumes = released_at_ == highest_ && highest == term_of(highest_);
-    last_asked_ = resumes ? highest : highest + 1;
+    // A valve that has restarted can't tell two holders of one term apart, but it shows a higher term than this one.
+    // However long the doubt lasts, leaps leave half of all terms.
+    const Term leap = terms_may_be_lost && highest < last_term / 2 ? around_.config.instance % longest_leap : 0;
+    last_asked_ = resumes ? highest : highest + 1 + leap;
     around_.owners.set({valve_, ousts ? Stance::ousts : Stance::asks, last_asked_, resumes});
 }
 

@@ -23,6 +23,7 @@ public:
         bool is_wanted = false;
         bool has_way = false;  ///< This controller could get a command to the valve.
         Instant opened;
+        bool terms_may_be_lost = false;  ///< So many disks were lost lately that a higher term may have been granted.
     };
 
     Charge(Surroundings& around, FlowId valve) : around_(around), valve_(valve) {}
@@ -89,7 +90,7 @@ private:
     bool has_let_others_go_first(Lookout& lookout, bool has_way) const;
     [[nodiscard]] bool may_have_successor() const;
     [[nodiscard]] Term highest_term() const;
-    void ask();
+    void ask(bool terms_may_be_lost);
     /// A serial has come to light that the term is not above.
     [[nodiscard]] bool is_outdated(const wire::Interest& asked) const;
     [[nodiscard]] bool has_won() const;

@@ -454,7 +454,7 @@ bool ValveFlow::has_way() const {
 
 void ValveFlow::review_charge(Lookout& lookout) {
     const bool needs_it = is_wanted() || !awaiting_votes_.empty();
-    if (charge_.review(lookout, {needs_it, !charge_.held() && has_way(), opened()})) take_charge();
+    if (charge_.review(lookout, {needs_it, !charge_.held() && has_way(), opened(), past_is_unknown()})) take_charge();
     const bool expected = expects_gain_;
     if (expected && !charge_.is_asking()) end_wait_for_votes(lookout);
     if (is_handing_over() && (!is_open() || !charge_.held() || lookout.passed(hands_over_by_))) {
