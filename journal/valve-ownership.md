@@ -80,10 +80,18 @@ And a command that waited for the votes of a `take_over` was put down to its con
 
 The swarm's seeds 2247 and 61794 failed `serial_reused` at 0c33504d. They were 2 of 454 small trials in which a valve restarts. In both, all stores were replaced while the controller and the valve restarted.
 The new controller then wins term 1 before the valve has shown its serial. A valve that had run on would refuse those serials, and so cause a higher term. One that has restarted has only its fence, the term's first command, and obeys them.
-No row with the old serials is left, so history was right. But a story shows worse: if the old controller was only paused, and returns while its serials are still the higher, the valve obeys it. That is a known issue.
+No row with the old serials is left, so history was right. But a story shows worse: if the old controller was only paused, and returns while its serials are still the higher, the valve obeys it. It did on 10 of 10 seeds.
 
-Two cures are on paper only, since the fault is beyond one disk at a time, and both change every plant's first start. A controller that knows no term could hold its commands until the valve has reported.
-Or it could draw its first term at random: terms need only differ, since the valve's report lifts a lower one. Neither helps if all disks go back to a backup that has an earlier term.
+| option | verdict |
+|---|---|
+| A controller that knows no term holds its commands until the valve has reported | On paper. It delays every plant's first start, and does not help if the disks are copies that have an earlier term |
+| Gateways that record a loss raise every valve's term | On paper. A holder that has run on would lose its valves and have to take them again |
+| **A controller whose flow's past is unknown adds a random leap of up to 4,095 to its term** (kept) | Terms need only differ, since the valve refuses a lower one and shows its own. The budgets already kept that fact |
+
+The story now passes on those 10 seeds, and so do both of the swarm's. Of 72 small trials, 67 gave the same report as before, and the other 5 all lose two disks.
+A second reader, a model, worked out that a doubt which lasts could use up all terms in 131,000 takings. So leaps stop at half of them.
+
+The leap lands on the old term once in 4,096 times. Disks that are all rolled back in place record no loss, and so cause no leap. Both are in the fault model.
 
 ## What it costs
 
