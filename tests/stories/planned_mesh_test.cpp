@@ -43,11 +43,11 @@ TEST_F(PlannedMesh, ABranchThatComesLateJoinsAndCostsTheRestNothing) {
     begin(63s);
     end();
     EXPECT_TRUE(held(early, 15s, 60s));
-    expect_on_most_seeds(held_from(late, 60s), wrong_on_1_in_100, {.right = testing::Lt(60), .at_worst = 60});
+    expect_on_most_seeds(held_from(late, 60s), wrong_on_1_in_300, {.right = testing::Lt(60), .at_worst = 60});
     const double share = least_arrived(late, 40s, 60s);
     expect_on_most_seeds(share, wrong_on_8_in_100,
                          {.right = testing::Ge(0.97), .at_worst = testing::Ge(0), .mean = testing::Ge(0.995)});
-    expect_on_most_seeds(share, wrong_on_1_in_100, {.right = testing::Ge(0.5), .at_worst = testing::Ge(0)});
+    expect_on_most_seeds(share, wrong_on_1_in_300, {.right = testing::Ge(0.8), .at_worst = testing::Ge(0)});
 }
 
 TEST_F(PlannedMesh, TheGatewayThatPlansDiesWhileItsPlanIsOnItsWay) {

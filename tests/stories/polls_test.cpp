@@ -39,10 +39,12 @@ TEST_F(PollingGateways, RecoverFromAPowerCutOfOneAndThenOfItsNearestDevices) {
     run_until(50s);
     polled.clear();
     end();
-    EXPECT_GE(polled.size(), 2);
+    // The gateway that has returned may be left with no child to poll.
+    expect_on_most_seeds(static_cast<double>(polled.size()), {.seeds = 16, .most_wrong = 14, .more_per_wrong = 11},
+                         {.right = testing::Ge(2), .at_worst = 1});
     double mean = 0;
     for (const FlowId flow : flows) mean += arrived(flow, 50s, 60s) / static_cast<double>(flows.size());
-    expect_on_most_seeds(mean, wrong_on_8_in_100, {.right = testing::Ge(0.95), .at_worst = testing::Ge(0.5)});
+    expect_on_most_seeds(mean, wrong_on_1_in_100, {.right = testing::Ge(0.95), .at_worst = testing::Ge(0.5)});
 }
 
 TEST_F(PollingGateways, KnownIssueTheirNeighboursCanTakeOverTwelveSecondsToReturn) {

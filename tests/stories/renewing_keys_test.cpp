@@ -1,6 +1,7 @@
 #include "stories/story.hpp"
 #include "support/first_seed.hpp"
 #include "support/key_renewer.hpp"
+#include "support/seed_gates.hpp"
 
 namespace punctual {
 namespace {
@@ -102,7 +103,8 @@ TEST_F(ChangingTheHopKey, ReachesADeviceThatHasMissedIt) {
     run_until(49s);
     ASSERT_EQ(simulation.gateway(0).gateway().key_progress().value().hop_renewals, 1);
     end();
-    EXPECT_LT(last_loss(73s), 57s);
+    expect_on_most_seeds(to_seconds(last_loss(73s)), wrong_on_1_in_300,
+                         {.right = testing::Lt(57), .at_worst = testing::Lt(62)});
 }
 
 void remove_device(Directory& lists, Address device) {

@@ -29,7 +29,8 @@ struct Gate {
 };
 
 // Gates in place of one seed, by how many of 200 seeds or more unchanged code gets wrong. Each then fails it about once
-// in 1,000 draws, and catches as much as one seed would once 4%, 9% or 16% of seeds are wrong.
+// in 1,000 draws, and catches as much as one seed would once 1.5%, 4%, 9% or 16% of seeds are wrong.
+inline constexpr Gate wrong_on_1_in_300{.seeds = 6, .most_wrong = 4, .more_per_wrong = 44};
 inline constexpr Gate wrong_on_1_in_100{.seeds = 6, .most_wrong = 12, .more_per_wrong = 22};
 inline constexpr Gate wrong_on_3_in_100{.seeds = 6, .most_wrong = 24, .more_per_wrong = 11};
 inline constexpr Gate wrong_on_8_in_100{.seeds = 7, .most_wrong = 27, .more_per_wrong = 6};
