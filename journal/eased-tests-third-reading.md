@@ -33,6 +33,18 @@ The air is unchanged, and protocol code has gained no way to the simulator's tru
 The other late changes were as strict, or followed a documented change: the tests of the former bound and of the flow index have successors of the same kind, and the three forwarding tests with new deadlines keep their assertions.
 `herd` and the swarm's `stuck` stay looser than in the release, as the second reading says. Both are known issues.
 
+## Changes made during the reading
+
+| test | verdict |
+|---|---|
+| `FailSafeReports.SayHowMany…` | As strict. The count became a span, which is bounded at both ends |
+| `ProofBodies.OfAnyOtherLength…` | As strict. It names the one new length, and has a new refusal |
+| `AllDisks.ThatAreLost…` | Stricter, since its bug is fixed. The fix leaps over terms, and could have used them all up, so it now stops at half of them |
+| `ChangingTheHopKey.ReachesADevice…` | A gate of six seeds for one, with the same limit. One seed of 300 is wrong, at 779c9f2a too |
+| `PollingGateways.Recover…` | Looser on the number of gateways that poll, while under 11% of seeds are wrong. Its gate on the share is tighter |
+| The waits for `mosquitto_sub` | As strict. A subscriber that hangs is killed, and what it has printed is still judged |
+| The upgrade's receipts | A receipt that two gateways stored may now have the earlier date. The test counts those exactly |
+
 ## A doubt that fed itself
 
 The slow flow crosses eight idle hops every 20 s, with D = 55 ms and clocks of 200 ppm. When its seed failed, a gate was fitted to 240 seeds of the code of a few commits before. That code had the fault too.
