@@ -42,6 +42,7 @@ The other late changes were as strict, or followed a documented change: the test
 | `AllDisks.ThatAreLost…` | Stricter, since its bug is fixed. The fix leaps over terms, and could have used them all up, so it now stops at half of them |
 | `ChangingTheHopKey.ReachesADevice…` | A gate of six seeds for one, with the same limit. One seed of 300 is wrong, at 779c9f2a too |
 | `PollingGateways.Recover…` | Looser on the number of gateways that poll, while under 11% of seeds are wrong. Its gate on the share is tighter |
+| `FailSafes.ThatAPowerCutHasLost…` | Looser: a warning may outlast the valve's restart by a report's life of 4 s, where it was 1 s. The manual promises no tighter end, and a third of all seeds broke the old limit. It now plays 20 seeds |
 | The waits for `mosquitto_sub` | As strict. A subscriber that hangs is killed, and what it has printed is still judged |
 | The upgrade's receipts | A receipt that two gateways stored may now have the earlier date. The test counts those exactly |
 
