@@ -43,3 +43,7 @@ What stands in the way is the disk's thread, which is busy three quarters of the
 
 Since those runs, [one sync serves three batches](shared-syncs.md), pages are smaller, and [closed segments are packed](packed-segments.md). All three change what is on a disk when its power goes, and one machine can't drop unsynced writes.
 So: does a power cut at the peak still lose no acknowledged reading? One area answers that, on six machines for its gateways and one for its clients.
+
+**It lost none.** At 964fd8ae the area carried 16,400 messages/s for 180 s. All six gateways lost power five times, for 2 s each, and the busiest once more alone, for 5 s.
+Of 2,672,636 readings that were handed over, none was on fewer than two disks afterwards, and none was wrong. `history` had all 35,169 that it was asked for.
+The primary missed 8.6%; the outages of all six alone are 10 s of the 180, or 5.6 points. Its p99 was 40 ms, on machines of two cores whose gateways waited for a core 18% of the time, so that aim is still not shown.
