@@ -4,6 +4,9 @@ import subprocess
 from pathlib import Path
 from unittest import TestCase
 
+# mosquitto_sub ends its -W from a signal handler, which can deadlock. It has printed its messages by then.
+SUBSCRIBE = ("timeout", "--signal=KILL", "15", "mosquitto_sub", "-h", "127.0.0.1")
+
 
 def start_mosquitto(test: TestCase, folder: Path, port: int | str,
                     settings: str = "allow_anonymous true") -> subprocess.Popen[str]:

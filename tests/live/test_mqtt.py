@@ -15,7 +15,7 @@ from typing import Any
 from unittest import mock
 
 from known_issue import equal_to, expect_known_issue
-from live_broker import start_mosquitto
+from live_broker import SUBSCRIBE, start_mosquitto
 from live_plant import FLOWS, LiveTest, eventually
 
 ODD_NAME = "Süd/#1 +5%$"
@@ -41,7 +41,7 @@ class Mqtt(LiveTest):
 
     def messages(self, topic: str, *options: str) -> dict[str, Any]:
         """The last on each topic within a second."""
-        command = ["mosquitto_sub", "-h", "127.0.0.1", "-p", self.port, "-W", "1", "-F", "%t\t%p", "-t", topic]
+        command = [*SUBSCRIBE, "-p", self.port, "-W", "1", "-F", "%t\t%p", "-t", topic]
         lines = subprocess.run([*command, *options], capture_output=True, text=True).stdout.splitlines()
         return {line.split("\t")[0]: json.loads(line.split("\t")[1]) for line in lines}
 
@@ -62,7 +62,7 @@ class Mqtt(LiveTest):
         for bridge in bridges:
             assert bridge.stderr
             self.assertIn("publishing", bridge.stderr.readline())
-        command = ["mosquitto_sub", "-h", "127.0.0.1", "-p", self.port, "-W", "5", "-t", "punctual/bridge"]
+        command = [*SUBSCRIBE, "-p", self.port, "-W", "5", "-t", "punctual/bridge"]
         said = subprocess.run(command, capture_output=True, text=True).stdout.splitlines()
         self.assertEqual({json.loads(line)["online"] for line in said}, {True})
 
@@ -139,7 +139,7 @@ class Mqtt(LiveTest):
         old.send_signal(signal.SIGSTOP)
         self.start("mqtt", "--broker", self.port)
         eventually(lambda: self.messages("punctual/readings/+"))
-        listen = ["mosquitto_sub", "-h", "127.0.0.1", "-p", self.port, "-W", "2", "-t", "punctual/bridge"]
+        listen = [*SUBSCRIBE, "-p", self.port, "-W", "2", "-t", "punctual/bridge"]
         with subprocess.Popen(listen, stdout=subprocess.PIPE, text=True) as listener:
             assert listener.stdout
             self.assertIn("true", listener.stdout.readline())

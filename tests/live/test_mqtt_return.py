@@ -8,6 +8,7 @@ import subprocess
 import time
 from pathlib import Path
 
+from live_broker import SUBSCRIBE
 from live_plant import ServingTest, eventually
 
 
@@ -32,9 +33,8 @@ class MqttReturn(ServingTest):
         return self.start("-c", file, program=Path(shutil.which("mosquitto") or "/usr/sbin/mosquitto"))
 
     def published(self) -> bytes:
-        """mosquitto_sub can hang for minutes if its own time runs out just as a message comes."""
-        command = ["timeout", "-s", "KILL", "5", "mosquitto_sub", "-h", "127.0.0.1", "-p", str(self.port),
-                   "--cafile", str(self.trusted), "-t", "punctual/readings/#", "-C", "1", "-W", "1"]
+        command = [*SUBSCRIBE, "-p", str(self.port), "--cafile", str(self.trusted),
+                   "-t", "punctual/readings/#", "-C", "1", "-W", "1"]
         return subprocess.run(command, capture_output=True).stdout
 
     def test_it_waits_behind_a_forwarder_and_rests_while_the_broker_is_away(self) -> None:
