@@ -15,7 +15,7 @@ The only later change to the protocol is the [leap over lost terms](valve-owners
 | `upset` | 52 | 0.827, 0.876, 0.42 | 0.900, 0.923, 0.51 |
 | `upset` | 53 | 0.852, 0.893, 0.49 | 0.918, 0.941, 0.55 |
 
-The share gained in every group on every draw. Priority 0 of draw 51 did not, because of `any` 5102, which fell from 0.958 to 0.664.
+The share gained in every group on every draw. Priority 0 of draw 51 did not, because of `any` 5102, which fell from 0.958 to 0.664. One valve there is commanded every 14 ms, across four hops. It is never promised now, and only 26% of its commands are on time. Which change did that was not traced.
 Marrowind with 8 radios, `hall`'s overload and the power dips have hardly moved. Goals missed, of 35: 31, 28 and 28 before, and 21, 23 and 22 now.
 
 The first version broke the promise of no silent misses in 59 of its 114 runs, and those score 0. It ran on its own radio model, and of Marrowind only the plain alarm with 8 and 2 radios, since each such run takes it about six minutes.
