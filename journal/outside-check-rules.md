@@ -89,10 +89,8 @@ A run in which a main rule was never put to the test fails as `untried`, and one
 
 ## Results
 
-**The planned mesh breaks `stalled` on four seeds of six:** after all gateways have lost power, no reading comes for 2 to 3 s. No run lost data or handed anything over uncleanly ([journal](check-planned-mesh-again.md)).
-
-On the unplanned mesh, seeds 9301 to 9310 ran once each on the pilot, half with two radios a gateway, on four cores, at commits from 11ce0cc to 1fd6aa4. Eight kept every promise.
-One broke `history_status`, which is mended, and one raised a false alarm of `history_wrong`, which is too ([journal](check-after-last-fixes.md)).
+At 0.4.0, eight new seeds kept every promise ([journal](check-at-0.4.0.md)). Give a run three cores if the host is busy.
+Earlier runs are in the journal too, for [the planned mesh](check-planned-mesh-again.md) and [the unplanned one](check-after-last-fixes.md).
 
 `slow_takeover` has no exception for a controller that fails within 0.4 s of a valve's gateway, although [the fault model](../docs/promises.md#the-fault-model) has one. Seed 62010 draws that.
 
