@@ -144,6 +144,27 @@ Offers are still judged on one seed, and taking only some of them is untried. Th
 and 279. So one run can still say that nothing is needed. `--fix` now runs two more seeds before it says so, and adds what the worse one needs.
 The price is hardware: the 60 crowded sensors of `test_sizing.py` get 12 radios and a third gateway, where 8 radios hold the share but lose up to three flows.
 
+## Large plants' answers, replayed in `sim`
+
+No offer on a large plant had been played again. Each row takes all offers of one kind into `flows.csv`, as a user would, and is one run of `sim`. `plan` used seed 1. No run broke a promise.
+The two versions of `marrowind-1000` are at 6b432fc2, in its `alarm`. The tight one has one radio a gateway, half of its valves at 25 ms, and a fifth of its fast sensors at 50 ms. `works` 7 is at b77f09b6, quiet, and watched for 30 s where `plan` watches for 15.
+
+| plant | `plan` said | seed 1 | seed 2 |
+|---|---|---|---|
+| `marrowind-1000`, 2 radios | 992 flows, and no offer | the same 992 | 991 of them, and the other two |
+| its largest alarm | carried, with every loop | | 0.997, with every loop |
+| tight, 208 weaker terms | 936 flows and 11 loops of 16 | all 208 hold; 948 flows, 13 loops | 194 hold; 882 flows, 9 loops |
+| tight, with no offer taken | 776 flows and 4 loops | | 121 of the 208 hold; 820 flows, 6 loops |
+| `works`, 47 weaker terms | 2,745 flows and 40 loops of 40 | all 47 hold; 2,745 flows, 40 loops | all 47 hold; 2,737 flows, 33 loops |
+| `works`, 14 slower rates | 2,723 flows and 35 loops | 13 hold; 2,731 flows, 35 loops | 11 hold; 2,723 flows, 35 loops |
+| `works`, with no offer taken | 2,713 flows and 34 loops | | 43 of the 47 hold, and all 14; 2,740 flows, 38 loops |
+
+- **Weaker terms are borne out:** all on their own seed, and 93 to 100% on another. A third seed of `works` also holds all 47, with 34 loops. On the tight plant they take those flows' share from 0.49 to 0.99.
+- **Slower rates on `works` are not.** One of 14 fails on its own seed and three on another, where all 14 hold without the offer. The confirming run also had four offers that were then dropped, so it is not the run that the user gets.
+- **On `works`, which flows fall is mostly the seed's luck,** so an offer there may not be needed, and the count of loops does not carry over. The manual now says so. Offering only what two seeds both need would double `plan`'s time, and was not built.
+
+The tight plant's rates were withdrawn by `plan` itself. `plan` of `works` in its alarm was stopped unfinished on a busy machine, so offers in an alarm are replayed only on the smaller plant.
+
 ## Details that the manual leaves out
 
 `--jobs` does not change the answer. For the headroom, each size of alarm is played for 15 s, and the largest that is carried then for 2 minutes or 300,000 messages, whichever comes first.
