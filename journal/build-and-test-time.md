@@ -88,6 +88,19 @@ These are processor times on a machine with four times more work than cores.
 Three changes only move work, and were not measured by themselves. The sanitized build goes before the tests. A test of one large run reserves one core, and not five.
 And seeds are played in any order: two tests with the same runs used to go in step, one of them waiting with its five cores.
 
+The first whole run with them, at 964fd8ae, had 3,980 tests. It took 395 core-minutes, which fill 32 cores for 12.4 minutes. Other work shared the machine at its start.
+
+| stage | began at | minutes | core-minutes |
+|---|---|---|---|
+| the build, with the tests' programs | 0 | 4.4 | 58 |
+| the sanitized build | 0 | 5.5 | 44 |
+| lint | 0 | 13.4 | 62 |
+| ctest | 4.4 | 12.2 | 186 |
+| the sanitized tests | 5.5 | 4.8 | 45 |
+
+It took 16.7 minutes all the same. All tests but one had ended within 14.8, and in that one `mosquitto_sub` hung for 190 s, just as its own timeout met a message. The test now ends it after 5 s.
+Cores were also idle in the last minute of the others, while tests of up to 40 s that had no kept duration ran last. `tests/durations.txt` is renewed, and now has those of 5 s and more.
+
 **The sanitizers.** GCC's checks keep small functions from being inlined, and the protocol is full of them: `std::chrono::round` led the profile. A small loop of such code took 0.02 s plain, 0.52 with GCC's sanitizers and 0.13 with Clang's.
 
 | tried | result |

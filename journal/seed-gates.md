@@ -3,7 +3,8 @@
 **The problem.** Any change to the mesh draws every run anew, and many tests passed only on their pinned seed. At 779c9f2a the stories failed on each of the seeds 2 to 6, and a new draw
 failed the swarm's 48 pinned trials nine times in ten. Four right fixes had been undone for that. So the suite selected for changes that disturb nothing.
 
-Every limit here was set once, from runs of 779c9f2a. A test that no measured seed failed was left as it was.
+Every limit here was set from runs of 779c9f2a, but for some in [the last sections](#five-new-seeds-on-the-later-code). A test that no measured seed failed was left as it was.
+**The gates are not as strict as the old tests at every size of regression.** [This table](#as-strict-from-where) says from where each is.
 
 ## What was chosen
 
@@ -119,9 +120,8 @@ The planted bugs of `tests/swarm/planted` were left: five of nine are caught by 
 
 ## What is not reached
 
-- **Some gates catch less than before:** `root-blinks` while under 10% of seeds are wrong and with 1 to 3% of planted loss, `time-source-loop` under 15%, `late-branch` and `priority0-overload` under 20%, `priority-inversion` and `half-made-change` under 4%,
-  the stories under 4, 9 or 16%, the swarm's count under 15%, and the other gates under the rates in their table.
-- **The whole suite still raises a false alarm on more than a few draws in 100.** The counts of the stories' gates add up to about 3%, but whole draws failed more often, as the last section says. Those of the small plants and the swarm add up to about 20%, most of it for doubt about their rates.
+- **Some gates catch less than before,** as [the last table](#as-strict-from-where) shows.
+- **The whole suite still raises a false alarm on more than a few draws in 100.** The counts of the stories' gates add up to about 3%, but whole draws failed more often, as the checks below show. Those of the small plants and the swarm add up to about 20%, most of it for doubt about their rates.
   At the rates as measured, resampling gave 0.1% or less for each of the first five small plants.
 - Stories that flip on under 2% of seeds may not have been found, nor costly ones that flip more often. Perhaps one draw in ten fails such a story.
 - Costly tests got few seeds: `late-gateway` 1, `two-islands-merge`, `two-power-dips` and `colliding-cells` 9 to 20, `test_regression.py` 2, and the large sites 0 or 1. None failed, so they are unchanged,
@@ -153,3 +153,71 @@ The first whole run of the later code failed three of these tests:
 | `root-blinks` | A real regression: 41 of 339 seeds were wrong, against 4 of 192. The limit stays. A later build was right on 24 of 24, which does not prove a fix |
 | `test_regression.py` | Its overload was no longer one. The run keeps its other assertions, and a heavier one was added. Another model found that as strict |
 | `herd` | **The gate was wrong, and was replaced after a change had failed it.** It counted late flows among those that three reference runs call feasible, and had been calibrated with one draw of those. On 16 new draws of 779c9f2a they counted 4 to 15 flows, and at least six had the far sensor that now failed it. The new limits come from that commit alone, and count all 17 flows. The later code leaves 2.4 out on average, against 2.8. A [second reading](changed-tests-second-reading.md) found it looser than the released test |
+
+## Five new seeds on the later code
+
+The 338 stories were played at 0c33504d with the seeds 7001, 8001, 9001, 10001 and 11001. Two draws passed, and four tests failed. Each was then played on many seeds.
+
+| test | wrong at 779c9f2a | at 0c33504d | verdict |
+|---|---|---|---|
+| `ScannedHistory.…StepsOfEveryClock` | it had no follower | 7 of 40 | **A wrong answer:** a command was printed twice. [It is fixed](history-export.md#commands-under-way-in-a-step), and the test is unchanged |
+| `OneWayLink.AValveTakesTheLongerWay`, the way down from 30 s | 0 of 300 | 28 of 300 | **A regression.** After the later changes to patches it is 0 of 300, at 964fd8ae. The test is unchanged |
+| `ChangingTheHopKey.ReachesADevice…` | 1 of 300 | 1 of 300 | The test was wrong. It is now a gate with the same limit of 57 s, and a floor of 62 s. The worst seen is 59.3 s |
+| `PollingGateways.Recover…`, that two children are polled | it had no polls | 2 of 100 | The test was wrong: the returned gateway can be left with no child to poll, at a share of 0.96 or more. It is now a gate, whose floor is one child. **It could not be measured on a release** |
+
+So half of the tests that failed on a new seed had found a fault of the product, which seed 1 had passed. Another model recounted the runs of the two new gates, and accepted them.
+
+The 347 stories were then played on the mesh of 9a46317a, with the unused seeds 510001, 520001, 530001, 540001 and 550001. **Only 540001 passed, so the stories still do not pass on five new seeds.**
+
+| test | draws failed | on more seeds | state |
+|---|---|---|---|
+| all six `FailSafes`, which the release lacks | 1 | 3 of 60, for one of them | Mended. They assumed that the watchdog fires before the first command. The controller now starts 10 s late, with the same assertions |
+| `FailSafes.ThatAPowerCut…`, the warning's end | 2 | 11 of 30 pass 61 s, by up to 0.5 s | Mended, **and looser:** a report's age is uncertain, so 64 s is the limit, and 14 of 20 seeds may pass 61 s. All six now pass on these five draws, and another model accepted both changes |
+| `PlansAfterFaults.KnownIssueAFewSilence…` | 3 | 9 of those draws' 41 seeds, and 2 of 29 others, had over three silences | **Open, and perhaps a regression.** It passed all five draws at 0c33504d, and none of 24 seeds was wrong when its gate was set. The gate was not loosened |
+| `Links.TwoGatewaysHearTheSameReadings…` | 1 | 7 of 200, against none of 200 at 779c9f2a | **Open.** The gateways take in fewer second copies than the story needs, 786 to 800 arrivals for 800 readings sent. It was not traced |
+| `ScannedSwarm`, trial 550007 | 1 | it fails at 0c33504d too, and 70 other runs passed | **Open, and perhaps a wrong answer.** An export has seven rows of status that the flows' own queries lack. It was not traced |
+
+## What the later code allows
+
+A gate can be tightened only where the code has become better. The cheap stories with the loosest gates were played on 300 seeds at 964fd8ae.
+
+| test | wrong at 779c9f2a | at 964fd8ae | now |
+|---|---|---|---|
+| `AnothersAcknowledgement` | 26 | 30 | as it was |
+| `ShortFade` | 20 | 21 | as it was |
+| `ALineOfNewcomers` | 20 | 14 | as it was |
+| `ASensorRestartsFiveTimes`: silent lives; its return | 22; 10 | 20; 8 | as it was |
+| `UseARelay`, the way back | 12 | 16 | as it was |
+| `ABranchThatComesLate`, a share under 0.97 | 19 | 22 | as it was |
+| the same, not admitted; a very poor share | the worst share was 0 | 0; the worst share is 0.86 | Both are limited to 1 in 300, for 1 in 100, and a very poor share is one under 0.8, for 0.5 |
+| `PollingGateways.Recover…`, its share | | 0 of 100, and 0 of 100 at 0c33504d | 1 in 100, for 8 |
+
+So the faults behind the wrong seeds are as frequent as they were, and only three gates could be tightened. The small plants were not played on enough seeds to tighten theirs.
+The suite's own run at 964fd8ae had 0 of 33 wrong in `root-blinks`, 0 of 36 in `half-made-change`, 2 of 57 in `time-source-loop` and 2 of 42 in `late-branch`. Its gate failed `priority-inversion`, with 10 of 252 against 1 of 159, and the product was changed.
+
+## As strict from where
+
+Promises, and the rules on history, are fatal on every seed that a gate plays, so for them every gate is stricter than the test it replaced. For the gated result, the table gives the share of wrong seeds from which the gate fails at least as often as the old test.
+**Between the rate of unchanged code and that share, the gate catches less.** Most of the old test's failures there were its false alarms, but not all.
+
+| gates | unchanged code is wrong on | as strict from |
+|---|---|---|
+| 1 in 300 | 0.3% | 1.5% |
+| 1 in 100 | 1% | 4% |
+| 3 in 100 | 3 to 4% | 9% |
+| 8 in 100 | 6 to 10% | 16% |
+| the end of a warning of lost fail-safe actions | 37% | Never. It may be 3 s later |
+| two polled children | 1.5% | 11.5%, since the old assertion ran on seven seeds |
+| `ANewPlanInAnAlarm` | 4% | 18% |
+| `priority-inversion`, `half-made-change` | 0.6% | 4% |
+| `root-blinks` | 2% | 10%. It also misses a planted loss of 1 to 3% |
+| `time-source-loop` | 3% | 15% |
+| `late-branch`, `priority0-overload` | 5% | 20% |
+| the jammed band, a loaded relay's crash, dead valves, priority 3 on drawn plants | 6 to 8% | 15 to 20% |
+| the chain's four crashes | 17% | 46% |
+| `long-absent-root` | 48% | 85% |
+| the swarm's count | 5% | 15%. `stuck` is no longer fatal |
+| `herd` | 25% | 70%. Its 95% on five seeds is gone |
+| `WireTime.SurvivesEach…` | 88% | Never. Returns may take 320 ms, for 100 |
+
+The last three are plainly weaker, as the [second reading](changed-tests-second-reading.md) found. Their old forms failed on about half or more of the release's own draws.
