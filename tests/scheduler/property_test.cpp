@@ -3,12 +3,14 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <iterator>
 #include <map>
 #include <set>
 
 #include "punctual/core/random.hpp"
 #include "punctual/mesh/frame/parcel.hpp"
 #include "scheduler/drawn_task.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -58,6 +60,15 @@ TEST(Scheduler, EveryPlanIsSoundAndTheSameEachTime) {
             EXPECT_EQ(again.work, plan.work);
         }
     });
+}
+
+TEST(Scheduler, KnownIssueARarePlanGivesDevicesNoSoleParent) {
+    std::vector<std::string> faults;
+    for (const PlanningTask& region : divide(drawn_task(97)).result) {
+        std::ranges::copy(check_plan(region, make_plan(region).result), std::back_inserter(faults));
+    }
+    EXPECT_THAT(faults, testing::Each(testing::HasSubstr("has not exactly one parent")));
+    expect_known_issue(faults, {.right = IsEmpty(), .at_worst = testing::SizeIs(testing::Le(2U))});
 }
 
 TEST(Scheduler, LeavesOutNoDeviceThatHasAGoodLinkToANodeWithRoom) {
