@@ -75,7 +75,7 @@ One audited run each, on draw 65 with seed 66, at 9a46317a. Figures are points o
 - **With one radio** only 55% arrive, so the loss is in the mesh. Its answers to polls were [about 0.7 full](mesh-polls.md#what-stands-in-the-way-of-070) when last traced.
 - **At twice the peak's load** the mesh delivers 45,800 a second on time, and 45,500 at the peak. So the whole fall is in messages that arrive for flows that were marked, mostly for misses. An earlier trace put those in [the overload's first second](mesh-even-loss.md#an-overloads-first-second).
 
-[A screen of some forty small rules](mesh-screening-rules.md) found under two points in all. What is left needs other designs: a retry within a slot, plans from measured rates, and a level of shedding that the gateway sets.
+[A screen of some forty small rules](mesh-screening-rules.md) gained under a point in all. What is left needs other designs: a retry within a slot, plans from measured rates, and a level of shedding that the gateway sets.
 
 ## Marrowind's peak
 

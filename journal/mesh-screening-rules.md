@@ -24,7 +24,7 @@ Effects are in points of share. **The standard error is about 0.33 in the first 
 |---|---|---|---|
 | Full power after one failure, not two; after four | -0.3 | +0.8 | kept |
 | Backoff from windows is judged against the link's usual loss | +0.5 | +0.7 | kept |
-| A relay's command keeps 8 ms in hand before it pre-empts, not 20 | +0.9 | +0.5 | kept |
+| A relay's command keeps 8 ms in hand before it pre-empts, not 20 | +0.9 | +0.5 | taken back |
 | Lesser classes back off two failures sooner; all do two later | -0.9 | 0.0 | |
 | Backoff from overflow windows begins at a success of 0.65, not 0.85 | | +0.2 | |
 | Retries take windows on crowded hops too | +0.7 | -0.1 | |
@@ -55,13 +55,13 @@ Effects are in points of share. **The standard error is about 0.33 in the first 
 Where a row has two forms and two screens, the first form is the first screen's. **So the constants of forwarding are at a flat optimum.** Most steps in either direction lose a little.
 Backing off sooner had been [the hope for `hall`'s loops](mesh-window-backoff.md#narrow-bands), and over all these sites it held none more (+0.3 ± 1.4).
 
-## What was kept
+## What was built
 
-The three rules that pointed the same way in both screens. The first two took even loss for something else, as [the rules before them](mesh-even-loss.md) had.
+Three rules pointed the same way in both screens. The first two took even loss for something else, as [the rules before them](mesh-even-loss.md) had.
 
 - **Power.** With a tenth of all frames lost, two failures in a row come once in 28 tries, and each brought a loud frame that spoiled the slots planned beside it. Full power now begins with the last try before the link would break. On a good link that is after two failures, as before.
 - **Backoff.** Such a link succeeds 0.81 of the time at best, and paused below 0.85. The usual loss now counts on every link that has appointments, which replaces a separate average. The screens applied it to leaves too. They keep the old rule, since their usual loss is partly their crowd's.
-- **A relay's slack** is a fitted constant. At 20 ms, a third of a usual command's deadline, relays pre-empted their children's frames for commands that could have waited.
+- **A relay's slack** is a fitted constant. At 20 ms, a third of a usual command's deadline, relays pre-empt their children's frames for commands that could often have waited.
 
 The first two are not exactly the forms that were screened. All three were then run together against 0c33504d, cold, on layouts of the unused draw 64, one run each. No run broke a promise.
 
@@ -81,3 +81,26 @@ The wrong guess was that lossy sites would gain most. Overloaded ones do, where 
 
 **Elsewhere it gains nothing.** Two layouts of `works`, each with two radios and under loss, moved by +0.1 ± 0.4, and their priority 0 by +1.9 ± 0.9.
 A tester, a model, drew 36 lightly loaded plants of 80 devices, with obstructions, dead relays, splits and a gateway's death. They lost 0.7 ± 0.4, and up to 7. The next 36 gained 0.1 ± 0.2, with the old slack or the new.
+
+## The slack was taken back
+
+With all three rules the gate of `priority-inversion` failed: a valve behind readings of priority 3 fell under 0.99 on 10 seeds of 252. Its commands now waited for those readings' slots. These are seeds 1 to 108:
+
+| | seeds under 0.99 | commands missed in a run | the valve's p99, ms |
+|---|---|---|---|
+| 0c33504d | 2 | 0.44 ± 0.11 | 36.3 |
+| all three rules | 4 | 0.64 ± 0.13 | 43.2 |
+| with the old slack | 2 | 0.55 ± 0.12 | 36.2 |
+
+Only the delay is beyond the noise, but it shows that the rule makes priority 0 pay for lesser flows. So "Give relays' commands their slack back" undid it, and the gate passes. A slack that follows the rank of the readings that a command would spoil was not tried.
+
+The same 81 layouts with **the two rules that are kept**, which were not run apart:
+
+| layouts | share | on time | priority 0 | loops held |
+|---|---|---|---|---|
+| 45 with a tenth lost | +0.2 ± 0.4 | -0.2 ± 0.2 | 0.0 ± 0.5 | +0.6 ± 1.7 |
+| 18 of `any` | +1.1 ± 0.5 | +0.6 ± 0.3 | +0.6 ± 0.4 | +3.1 ± 2.1 |
+| 18 overloaded | +1.9 ± 0.7 | +1.3 ± 0.6 | +1.2 ± 1.1 | +5.5 ± 4.0 |
+| **all 81** | **+0.8 ± 0.3** | +0.3 ± 0.2 | +0.4 ± 0.4 | +2.2 ± 1.4 |
+
+The worst run lost 5.3. So neither the gain under loss nor that in `hall`'s loops (+8 ± 8) is shown for the product as it is.
