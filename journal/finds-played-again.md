@@ -56,3 +56,39 @@ Not played: those on files, the mesh and the check from outside, and most of 0.3
 | `full-disk-then-silent-loss`, `two-restored-gateways-obey-revoked-client`, `bad-disk-stops-gateway`, `wrong-clock-wipes-disk-at-restart`, `refill-takes-over-ten-seconds` | As above | As above |
 
 `make demo` passed at ccb803dc. The tutorial's commands, and `examples/python/pressure_loop.py`, worked from the unpacked package of 8840927f. The pages of `view` were not opened.
+
+## All 208, at 964fd8ae
+
+A model played each once, eight at a time on a busy host, with `nft` and builds of 904b622 and bb34710. 172 did not show their bug, 6 showed, and 30 could not be tried as they are.
+Of those 30, 25 were then played in adapted copies, and a test plays the other 5. The tests that are named were read.
+**Two faults came out:** `apply-silences-bystander` was never cured, and a copy of `refill-takes-over-ten-seconds` is over its limit.
+
+| Showed (6) | Why |
+|---|---|
+| `apply-silences-bystander` | **Still open.** [Its fix](mesh-plan-delivery.md#the-bystander) had only been tried in a story. It is a known issue again |
+| `K11a-over-rate-unheard` (169), `K11c-late-controller-window` (34), `page-splits-dead-repeater-into-alarms` | Limits, as above |
+| `watchdog-put-off-by-change` | 16.60 s, as above. That is within the longer default, and `Watchdog.IsNotPutOffByAChangeAfterTheLastCommand` expects the exact time |
+| `upgrade-steps-leave-controllers-deaf` | It looks for the words "To upgrade, stop" in the changelog. The third step stops the clients, and the gateway names an old one's version |
+
+| Not tried as they are (30) | What stops them | The copy | Shows? |
+|---|---|---|---|
+| Nine that write by Modbus | A word order is needed | `--high-word-first`. One also skips fail-safe rows. Two more that had passed were played so too | No |
+| `restarted-valve-obeys-twice` | `apply` waits for the valve's longer watchdog | A long `watchdog_ms` from the start | No: 0 of 393 |
+| `headroom-ignores-lasting-conditions` | No alarm is carried, which is null | Takes the null | No |
+| `new-limits-rewrite-historys-quality` | Units can't change | `--same-units` | No, but its sensors now keep within their limits. `ChangingValues.*` plays the faults |
+| `new-transmitter-hidden-in-history` | Used serials are refused | Goes on if the flow is marked for that | No: history had all 4 |
+| `two-restored-gateways-obey-revoked-client` | The two serve nobody | Sends before and after the third's return | No |
+| `revoked-says-so-but-no-gateway-knows` | Copied gateways wait for `renew` | Runs `renew` | No |
+| `full-disk-then-silent-loss` | A briefly full disk trims nothing | Waits for no trim | No: 0 of 1,696 |
+| `bad-disk-stops-gateway` | Frames no longer raise the boot counter | Watches 173 s | No: 0.2 s. At 0c33504d, on crowded cores, one gap had 0.4 s, against a limit of 0.35 |
+| `wrong-clock-wipes-disk-at-restart` | libfaketime stops timers | Shifts only the time of day | No |
+| `send-take-over-strands-valve` | The valve is back before `send` ends | Counts from the start | No: 0 of 12 |
+| `deaf-sensor-drifts-into-lateness` | Its six plants can draw the same port, we think | Draws each port once | No: 0 of 6 |
+| `damaged-index-hides-rows` | Stores have no index now | Zeroes a sector of a large entry | No. `DamagedPack.*` plays that too |
+| `clock-set-right-wipes-new-rows`, `slow-disk-stalls-history` | Packed stores stay under the size that they wait for | Wait as long as that used to take | No |
+| `refilled-disk-drops-newest-rows-first` | The same | A limit of 1 MiB, more readings, and devices stopped before the export | No |
+| `refill-takes-over-ten-seconds` | The same, and too many valves on a device | Ten devices, and 90 s of commands | **Yes:** [13.1 s](bugs/refill-takes-over-ten-seconds.md) |
+| `provision-backdates-units`, `apply-clock-relabels-history`, `last-value-takes-new-units`, `old-file-readings-get-new-units`, `history-calls-old-faults-good` | Units can't change, and simulated sensors have no faults | None | `test_no_command_gives_a_flow_other_units` plays the refusals. `ChangingValues.*` changes units and limits under wrong clocks and old files, and checks each value and fault in history, MQTT and Modbus. It does not read the page |
+
+149 of the scripts had been played at 0c33504d too. There `restart-with-many-readers` showed while its four cores ran many other plants. At 964fd8ae it lost one message in six restarts, and no promise.
+`cut-off-gateway-stalls-history` passed with 5 s and then 15 s, against a limit of 20 s. That spread was not traced.

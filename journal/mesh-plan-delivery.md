@@ -50,8 +50,8 @@ Marrowind with eight radios now holds 98% or more of each standby plan at 60 s. 
 
 An `apply` that changed both the slots and the hop key silenced a sensor beside a gateway for seconds. Its notice had failed in the one window of its link, and stayed in the planned queue until it was useless.
 `PlansAfterFaults.KnownIssueAFewSilenceABystanderAsTheyStart` makes 25 such changes. In an earlier form of it, 12 seeds had 54 silent half seconds, 23 with the longer tries alone, and 1 with both changes.
-In its final form, 5 of 24 seeds still have one silence of up to 1.5 s. The live script that found it still showed it once at 0c33504d: in its 23rd `apply`, a sensor lost 86 readings, which is one gap between beacons. On 779c9f2a it showed in 6 of 67.
-That silence was not traced, and the bug stays listed.
+In its final form, 5 of 24 seeds still have one silence of up to 1.5 s. The live script that found it still shows it, in both of two runs on a busy host: a sensor lost 86 readings in the 23rd `apply` at 0c33504d, and 38 in the 6th at 964fd8ae.
+That is 2 of 29, against 6 of 67 on 779c9f2a, so the live bug may have another cause than the story's. It was not traced, and stays listed.
 
 ## Wrong guesses, and what was not built
 
