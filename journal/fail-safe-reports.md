@@ -69,10 +69,15 @@ The note is written after the valve has moved. It has a file and a thread of its
 Setting the flag never waits. Clearing it is free 24 times, and then once in ten minutes. So a valve that fails safe all the time makes 60 writes in its first hour and 12 in each later one, and a calm one makes one an hour.
 The first version had 256 free writes, to make needless warnings rarer. A second reader, a model, pointed out that this broke the radio model's limit of one write a minute.
 
+A model that had not written the code played 24 faults on three live plants. Of 78 firings, 27 were lost, and each of those lay within a warning. None was invented, and 24 calm spans and four clean restarts gave no warning.
+The swarm now fails an answer that lacks a firing and does not warn. In 454 small trials that restart a valve, 836 firings were due and none was missing, and 55 trials had the warning.
+
 The warning gives way to any other, since an answer has only one, and "two gateways did not answer" matters more.
 
 ## What is left
 
+- In the swarm's seed 540536, an action stands before a command that was obeyed earlier. The valve had restarted 0.2 s after that command. By reading only: it then knew only its fence, and the action's interval may reach back over the command. It is a known issue.
+- In seed 550888, the checker calls a warning needless. By reading only, no answer reached the valve in 40 s of receipts, so its note was still set at its restart. It is a known issue too.
 - Of forgotten actions, history has only the span. It begins 1 or 2 s before the first of them, or up to an hour of running earlier if the valve had had no answer in that life. A valve that has never had one puts the whole retention in doubt.
 - The radio model's 16 bytes of flash hold the counter and one note: a sensor's, or one valve's. The simulator gives each valve a note, as it does a fence, so a device with more flows is assumed to have more flash. No share depends on that.
 - The warning can be needless: if only the answer was lost, or the valve had used up its free writes.

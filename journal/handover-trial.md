@@ -19,6 +19,16 @@ In the release, every standby also stepped the valve, and history lacked every f
 The longer watchdog is needed only for the unplanned cases: after a freeze the gap is still over the old 810 ms. Alone it would not have been enough. With the old ownership and the new watchdog,
 two of six handovers to `send --take-over` still failed safe, and every planned stop cost two commands or more.
 
+On the source of 68730fd0, `tools/check_handovers.py` was run once more with its defaults, on four cores. No valve failed safe, no planned handover cost more than one command, and history equalled the valves' logs.
+
+| upset, 50 of each | median gap | longest |
+|---|---|---|
+| kill | 0.32 s | 0.49 s |
+| freeze | 0.91 s | 0.94 s |
+| planned stop | 0.28 s | 0.52 s |
+| `take_over` | 0.28 s | 0.47 s |
+| `send --take-over` | 0.26 s | 0.50 s |
+
 ## Splits and restarts
 
 Each command carried the time at which its controller had taken charge, and those times must never fall in a valve's log. Three controllers and two to five gateways ran with a relay in each link, which could hold its traffic back.
@@ -36,7 +46,7 @@ What the tester did find:
 - A restarted valve's fail-safe action could stand too early in history. That was [the tester's own bug](fail-safe-reports.md), and is fixed.
 - After a split, `last_confirmed` can be 2 s old, since the later receipts are on the other side. Its age says so.
 - A valve whose flash takes 1.5 s to sync gets no command for 3 s after a `take_over`, and fails safe.
-- On the final code, 60 of 350 fail-safe actions never reached history. In each case the valve was killed within 10 s, which these runs do far more often than a plant would.
+- On the final code, 60 of 350 fail-safe actions never reached history. In each case the valve was killed within 10 s, which these runs do far more often than a plant would. History [now warns of those](fail-safe-reports.md#actions-that-a-valve-has-forgotten).
 - When a valve, its controller and a majority of the gateways were killed within 0.1 s of each other, history lacked the last two commands. Nothing that knew of them was left.
 
 The script for these faults is not kept. It builds on `tools/handover/bench.py`, and the fault swarm plays most of the same faults in the simulator.

@@ -67,3 +67,15 @@ At d484781b, 17 of the seeds 1 to 400 fail so, and none breaks another rule. As 
 
 Seeds 34 and 45 have valves whose budgets were lost with the disks, and whose spare commands expire in the mesh. **A wrong guess:** that some link has no clear window that is long enough, since a spare command never pre-empts.
 An exception for that case changed nothing in four of the failing seeds, played on a later build, and was dropped. The cause is still open.
+
+## At 0.4.0
+
+On the source of 68730fd0, 779 of the 1,000 new seeds from 540,001 were played before time ran out. None broke one of the four promises. In 25, a flow is not back, and those were not traced.
+One more, 540536, has [a fail-safe action out of its place](fail-safe-reports.md#what-is-left) in history.
+
+| failure | the flow's cause, with the number of seeds |
+|---|---|
+| `not_readmitted` alone | `path_too_slow` 8, `device_silent` 5, `busy_relay` 4, `missing` 1, `weak_link` 1, `shed` 1 |
+| `stuck` | `budget_spent` 3, `shed` 2 |
+
+With [the 999 from 550,001](mesh-recovery-rooflines.md), that is 53 of 1,778, or one in 34, and 16 of them are `stuck`.
