@@ -175,7 +175,7 @@ The 347 stories were then played on the mesh of 9a46317a, with the unused seeds 
 | `FailSafes.ThatAPowerCut…`, the warning's end | 2 | 11 of 30 pass 61 s, by up to 0.5 s | Mended, **and looser:** a report's age is uncertain, so 64 s is the limit, and 14 of 20 seeds may pass 61 s. All six now pass on these five draws, and another model accepted both changes |
 | `PlansAfterFaults.KnownIssueAFewSilence…` | 3 | 9 of those draws' 41 seeds, and 2 of 29 others, had over three silences | **Open, and perhaps a regression.** It passed all five draws at 0c33504d, and none of 24 seeds was wrong when its gate was set. The gate was not loosened |
 | `Links.TwoGatewaysHearTheSameReadings…` | 1 | 7 of 200, against none of 200 at 779c9f2a | **Open.** The gateways take in fewer second copies than the story needs, 786 to 800 arrivals for 800 readings sent. It was not traced |
-| `ScannedSwarm`, trial 550007 | 1 | it fails at 0c33504d too, and 70 other runs passed | **Open, and perhaps a wrong answer.** An export has seven rows of status that the flows' own queries lack. It was not traced |
+| `ScannedSwarm`, trial 550007 | 1 | it fails at 0c33504d too, and 70 other runs passed | **A wrong answer, since fixed.** An export repeated seven rows of status. Two gateways had written one silence with the same serial, and a scan compared each only with earlier serials (`RowWindow.GivesASilenceOnce…`) |
 
 ## What the later code allows
 

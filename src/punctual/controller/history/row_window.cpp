@@ -115,6 +115,8 @@ void RowWindow::give(const Place& place, UtcTime settled, HistoryPage& page) {
         const auto& [other, standing] = each->second;
         if (ignores(row, other)) continue;
         if ((standing == Standing::given && (is_message || wire::is_copy(row, other))) || gives_way(row, other)) return;
+        // Two gateways' words on one silence can share a serial, and differ in their uncertainty.
+        if (standing == Standing::given && row.kind == RowKind::status && is_needless_silence(row, other)) return;
     }
     if (row.kind == RowKind::status && first != rows.begin() && is_needless_silence(row, std::prev(first)->second.row))
         return;
