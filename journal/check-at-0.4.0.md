@@ -132,3 +132,8 @@ Its probe still compiled. With these changes, its own 17 doctored records were a
   Of the 164 with a second of less than half, that is 8, which only just meets 19 in 20. Both controllers count, so most cases come twice.
 - **Valves stay marked.** 85 s after the last fault, 18 of L's 56 valves were promised. [The manual's limit](../docs/promises.md#limits) says that half stay marked, and here it was two thirds.
 - **Assumed misses.** In those six records, 22 of 92 flows that ended as `budget_spent` had at most 12% of their budget in promised misses. The manual allows such charges. They were not traced.
+
+## After the last fix
+
+A fix of repeated status rows in an export came later, at bdc92e1f. Its author then played one more run of P, with seed 62901 and 101,659 hand-overs. It broke only `slow_takeover`: three valves took 1.7 s.
+The controller had frozen 0.32 s before a gateway died, which is the fault model's exception, as in seed 62010. Whether those valves were that gateway's was not checked.

@@ -68,3 +68,11 @@ Leaving the report to the next heartbeat would have cost no frame, but a repeat 
 
 On 36 plants of 80 devices with faults, the two changes moved the share by -0.001 ± 0.002 and the loops held by +0.004 ± 0.017. The worst run lost 0.034. Large plants were not compared.
 On 7 of the 30 seeds the sensor is still marked for a while, and proves its path with its readings. With the faulty code at D = 60 ms it did about as well as the release at 48 ms, so on a quiet path the new bound is the looser.
+
+## Two live tests that failed once at bdc92e1f
+
+Another model read both proposed changes.
+
+- **A drill's witness.** Its valve was stopped before a fail-safe report was answered, so history rightly warned. The test now asks for readings and commands, which show a rollback as before. Accepted.
+- **`KeySwitch`.** One command, sent just after all gateways had crashed, got no receipt. That happened to 1 of 32 such commands in overloaded repeats, and the next one was confirmed. The cause was not traced.
+  Allowing a second try was rejected, since it would also pass a valve that is deaf for a second. So the test is unchanged, and can fail again.

@@ -44,3 +44,6 @@ On an idle machine, one run of the whole alarm kept every promise, with hosts 1.
 | live | 0.9768 | 0.9857 | 14 of 16 |
 
 That is just outside the aim of 0.02. The gap was not traced. The air stalled for up to 18 ms.
+
+At bdc92e1f, on 20 cores of its own, one run had 0.9993, 1 and 16 of 16 loops, against 1, 1 and 16 simulated. That meets the aim.
+With the other cores full of simulations, hosts were 8.7 ms late, and a run had 0.914, 0.734 and 5 loops. Both kept every promise.
