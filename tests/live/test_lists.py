@@ -28,7 +28,8 @@ class Lists(ServingTest):
         site = self.scratch / "site"
 
         def copy_out() -> None:
-            shutil.copytree(state, site, dirs_exist_ok=True)
+            # A running `apply` may delete its own file during the copy. No gateway or device reads it.
+            shutil.copytree(state, site, dirs_exist_ok=True, ignore=shutil.ignore_patterns("apply.rollout*"))
 
         def provision_again(*options: str) -> None:
             self.punctual("provision", self.plant, "--addresses", "addresses.toml", "--state", "state", *options)
