@@ -73,6 +73,7 @@ On 7 of the 30 seeds the sensor is still marked for a while, and proves its path
 
 Another model read both proposed changes.
 
-- **A drill's witness.** Its valve was stopped before a fail-safe report was answered, so history rightly warned. The test now asks for readings and commands, which show a rollback as before. Accepted.
+- **A drill's witness.** Its valve was stopped before a fail-safe report was answered, so history rightly warned. Asking only for readings and commands was accepted, but a second test then failed in the same way.
+  So both keep their old assertions, and `run_plant` removes the valves' notes unless a test is about them. Nobody else read that change. The second failure also shows an open fault: an answer gives only its first warning, so this one can hide another.
 - **`KeySwitch`.** One command, sent just after all gateways had crashed, got no receipt. That happened to 1 of 32 such commands in overloaded repeats, and the next one was confirmed. The cause was not traced.
   Allowing a second try was rejected, since it would also pass a valve that is deaf for a second. So the test is unchanged, and can fail again.
