@@ -36,6 +36,7 @@ void DiskImage::apply(const StoreWrite& write) {
 }
 
 std::vector<StoreEntry> Cluster::Node::read_now(const StoreRead& read) {
+    if (real_store != nullptr) return real_store->read_now(read);
     std::vector<StoreEntry> found;
     for (auto entry = disk.entries.lower_bound(read.from); entry != disk.entries.lower_bound(read.to); ++entry) {
         found.push_back({entry->first, entry->second});
@@ -50,6 +51,7 @@ void Cluster::Node::write(StoreWrite write) {
         const StoreWrite done = std::exchange(writing, std::nullopt).value();
         if (disk_full) return logic.on_written(at, "the disk is full");
         disk.apply(done);
+        if (real_store != nullptr) real_store->write(done);
         for_each_stored_message(
             done.entry, [&](FlowId, Serial serial, const Payload&) { cluster.synced_on_[serial].insert(index); });
         logic.on_written(at, std::nullopt);

@@ -53,6 +53,10 @@ public:
         void read(const StoreRead& read) override;
         [[nodiscard]] bool short_of_room() const override { return crowded; }
         [[nodiscard]] bool has_room_to_spare() const override { return !crowded && !half_of_reserve_gone; }
+        [[nodiscard]] bool packs() const override { return real_store != nullptr; }
+        std::vector<PackedSegment> take_packed() override {
+            return real_store != nullptr ? real_store->take_packed() : std::vector<PackedSegment>{};
+        }
         [[nodiscard]] UtcTime utc(Instant /*now*/) const override { return cluster.utc() + clock_step; }
         void on_drop(FlowId /*flow*/, DropReason reason) override { ++drops[reason]; }
 
@@ -71,6 +75,8 @@ public:
         Instant wakeup_at = never;
 
         DiskImage disk;
+        /// If there is one, it answers the reads, and gets every write that `disk` does. Its calls must block.
+        Store* real_store = nullptr;
         std::optional<StoreWrite> writing;
         Duration sync_time = 1ms;
         Duration read_time = 1ms;

@@ -187,6 +187,40 @@ TEST_F(RestoredBesideASmallPeer, TakesThemThoughTheClocksWereAhead) {
     expect_two_copies_after_the_restore();
 }
 
+/// GW-0 has rows that its peers have dropped. It finds damage in those, and in a recent one.
+struct DamageInRowsThatPeersDropped : ::testing::Test {
+    DamageInRowsThatPeersDropped() {
+        cluster.run_with_readings(30s, 3ms);
+        for (const std::size_t gateway : {1, 2}) cluster[gateway].half_of_reserve_gone = true;
+        crowd_disks(cluster, {1, 2});
+        for (const std::size_t gateway : {1, 2}) cluster[gateway].crowded = false;
+        between = cluster.utc() + 20s;
+        cluster.run_with_readings(1min, 3ms);
+        auto& entries = cluster[0].disk.entries;
+        for (const LogPosition position : {LogPosition{100}, cluster[0].disk.end - 5000})
+            entries.at(position).back() ^= 1;
+    }
+
+    Cluster cluster{3};
+    UtcTime between;
+};
+
+TEST_F(DamageInRowsThatPeersDropped, IsGivenUpAndSpoilsNoLaterTime) {
+    cluster.history(0);
+    cluster.run_for(10s);
+    EXPECT_TRUE(cluster[0].counters().caught_up);
+    EXPECT_EQ(warning(cluster, 0, between), "");
+    EXPECT_THAT(warning(cluster, 0), HasSubstr("retention"));
+}
+
+TEST_F(DamageInRowsThatPeersDropped, WaitsForAPeerThatIsOff) {
+    cluster.power_off(2);
+    cluster.history(0);
+    cluster.run_for(20s);
+    EXPECT_THAT(warning(cluster, 0), HasSubstr("damaged"));
+    EXPECT_EQ(cluster.ask(0, {1, sensor, wire::RowKind::arrival, between, between + 1s, 0, 10}).gap, "");
+}
+
 TEST(Retention, ATrimOfTheLastSegmentsIsNotTakenForDamage) {
     Cluster cluster(3);
     cluster.run_with_readings(30s, 3ms);

@@ -140,6 +140,24 @@ TEST(WrongClocks, ThatLeapAheadStopNoRepair) {
     EXPECT_EQ(cluster.on_disk(1).size(), cluster.heard.size());
 }
 
+/// The parameter is the leap, in minutes.
+class LeapBeforeNewDisks : public ::testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(WrongClocks, LeapBeforeNewDisks, ::testing::Values(3, 7, 50'000));
+
+TEST_P(LeapBeforeNewDisks, ShortensNoRowsLife) {
+    Cluster cluster(3, {.retention = {.age = 5min}});
+    const Instant began = cluster.now();
+    cluster.run_with_readings(15s, 3ms);
+    step_clocks(cluster, GetParam() * 1min);
+    cluster.run_with_readings(1min, 30ms);
+    for (std::size_t gateway = 0; gateway < 3; ++gateway) replace_disk(cluster, gateway);
+    cluster.run_for(began + 4min + 50s - cluster.now());
+    for (std::size_t gateway = 0; gateway < 3; ++gateway)
+        EXPECT_EQ(cluster.on_disk(gateway).size(), cluster.heard.size());
+    cluster.run_for(2min);
+    for (std::size_t gateway = 0; gateway < 3; ++gateway) EXPECT_FALSE(cluster.on_disk(gateway).contains(0));
+}
+
 TEST(WrongClocks, LeaveAFullLogToTheRowsThatWereWrittenLast) {
     Cluster cluster(3, {.retention = {.bytes = 2 << 20}});
     cluster.run_with_readings(1min, 3ms);

@@ -44,6 +44,7 @@ struct TimedStore final : Store {
         store.write(std::move(write));
     }
     void read(const StoreRead& read) override { store.read(read); }
+    [[nodiscard]] bool packs() const override { return store.packs(); }
     std::vector<PackedSegment> take_packed() override { return store.take_packed(); }
 
     Store& store;

@@ -72,7 +72,7 @@ protected:
 TEST_F(PackedStore, ReadsAsBeforeFromAnyPositionToAny) {
     fill();
     ASSERT_EQ(pack_all().size(), 2);
-    EXPECT_EQ(DiskReader(folder).read_as_stored(0, 65).size(), 2 + 5);
+    EXPECT_EQ(DiskReader(folder).read_as_stored(0, 65).value().size(), 2 + 5);
     for (const LogPosition from : {0, 1, 29, 30, 45}) {
         for (const LogPosition to : {46, 59, 60, 61, 65}) EXPECT_EQ(sound_positions(from, to), range(from, to));
     }
@@ -129,6 +129,19 @@ TEST_F(PackedStore, TellsOfAPackAgainIfItsNoteWasNotWritten) {
     EXPECT_EQ(sound_positions(), range(0, 65));
 }
 
+// 0.4.0 wrote the first after reads that failed for a moment, and the second if peers had mended the segment.
+TEST_F(PackedStore, OpensWithTheSizesThatItsFileHolds) {
+    fill();
+    const std::uint64_t bytes = pack_all().back().bytes.value();
+    for (const std::uint64_t wrong : {1 << 20, 0}) {
+        Notes notes = note_of(0, 30);
+        notes.begin()->second = to_note(Segment{.from = 0, .to = 30, .bytes = wrong, .form = {true}});
+        ASSERT_FALSE(DiskWriter(folder).write({{}, notes}));
+        SqliteStore store(folder, {});
+        EXPECT_EQ(find_note<Segment>(store.contents().notes, notes.begin()->first).value().bytes, bytes);
+    }
+}
+
 TEST_F(PackedStore, GivesUpTheIndexOfAnEarlierVersion) {
     constexpr LogPosition block = 16384;
     fill();
@@ -169,7 +182,7 @@ TEST_F(PackedStore, LosesNothingToADeathHalfwayThroughAnyWriteToItsFiles) {
         ASSERT_TRUE(WIFEXITED(status));
         ASSERT_EQ(DiskWriter(folder).contents().end, 65);
         ASSERT_EQ(sound_positions(), range(0, 65)) << writes;
-        rows_left.insert(DiskReader(folder).read_as_stored(0, 65).size());
+        rows_left.insert(DiskReader(folder).read_as_stored(0, 65).value().size());
         ASSERT_EQ(pack_all().size(), 2);
     }
     EXPECT_THAT(rows_left, ElementsAre(2 + 5, 1 + 35, 65));
@@ -204,7 +217,7 @@ TEST_F(PackedStore, IsCopiedWholeThoughItIsPackedBetweenThePages) {
     folder = scratch.path() / "copy";
     EXPECT_EQ(sound_positions(0, end), range(0, end));
     EXPECT_EQ(pack_all().size(), copied / 250);
-    EXPECT_EQ(DiskReader(folder).read_as_stored(0, end).size(), 8 + 1);
+    EXPECT_EQ(DiskReader(folder).read_as_stored(0, end).value().size(), 8 + 1);
 }
 
 TEST_F(PackedStore, KeepsMoreRowsWithinItsLimitAndItsFileStaysNearThat) {

@@ -166,7 +166,7 @@ TEST_P(AdoptedStore, GivesTheSameEntriesOnceItIsPacked) {
         running.add(20);
         running.pack_all();
     }
-    EXPECT_THAT(DiskReader(folder).read_as_stored(0, end), Each(Field(&StoreEntry::bytes, Truly(is_pack))));
+    EXPECT_THAT(DiskReader(folder).read_as_stored(0, end).value(), Each(Field(&StoreEntry::bytes, Truly(is_pack))));
     const std::vector<StoreEntry> after = DiskReader(folder).read({0, end});
     EXPECT_TRUE(std::ranges::equal(before, after, {}, &StoreEntry::bytes, &StoreEntry::bytes));
     EXPECT_TRUE(is_mended(folder));

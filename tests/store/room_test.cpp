@@ -25,7 +25,7 @@ extern "C" int fallocate(int file, int mode, off_t from, off_t bytes) {
 namespace punctual {
 namespace {
 
-class SharedBlocks : public testing::Test {
+class SharedBlocks : public ::testing::Test {
 protected:
     SharedBlocks() {
         on_unshare = [this] {

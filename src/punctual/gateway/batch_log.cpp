@@ -11,6 +11,8 @@ namespace {
 constexpr std::uint64_t segment_bytes = std::uint64_t{256} << 10;
 constexpr LogPosition segment_entries = 4096;
 constexpr std::size_t max_waiting_bytes = std::size_t{8} << 20;
+// Until they are packed, repaired rows may take a log past its limit by this part of it.
+constexpr std::uint64_t overdraft_divisor = 64;
 constexpr std::size_t usual_entry_bytes = 512;
 constexpr Duration slow_sync = 100ms;
 constexpr Duration hung_sync = 5s;
@@ -34,7 +36,7 @@ constexpr const char* uncertainty_note = "uncertainty";
 std::string note_name(const Segment& segment) { return fmt::format("{}{:016x}", segment_note_prefix, segment.from); }
 
 BatchLog::Extent extent_of(const Segment& segment) {
-    return {segment.from, segment.to, segment.date(), segment.birth()};
+    return {segment.from, segment.to, segment.date(), segment.birth(), segment.bytes};
 }
 
 /// The late end of its readings' intervals, which no one clock can make too early. A controller's rows have no say.
@@ -68,7 +70,8 @@ BatchLog::BatchLog(Store& store, const Retention& retention, GatewayCounters& co
     flawed_notes_ = Expiry::is_damaged(found) || is_damaged_note(found, damage_note);
     if (is_damaged_note(found, damage_note)) set_note(damage_note, {});
     open_.from = open_.to = std::min(expiry_.untrimmed_from(), contents.end);
-    if (auto kept = find_note<wire::Damage>(found, damage_note); kept && kept->batches.well_formed()) damage_ = *kept;
+    if (auto kept = find_note<wire::Damage>(found, damage_note); kept && kept->batches.well_formed())
+        damage_.add(*kept);
     for (const auto& [name, note] : found) {
         if (name == uncertainty_note) most_uncertainty_ = from_note<Duration>(note).value_or(most_uncertainty_);
         if (!name.starts_with(segment_note_prefix)) continue;
@@ -93,7 +96,12 @@ void BatchLog::forget_emptied() {
     if (open_.from < emptied_to_) close_segment();
     for (LogPosition below = emptied_to_; const Segment* segment = index_.last_below(below);) {
         below = segment->from;
-        forget_unreadable(*segment, {}, 0);
+        if (segment->batches.empty() && segment->bytes == 0) continue;
+        forget_unreadable(*segment, {});
+        Segment emptied = index_.take(*index_.starting_at(below));
+        emptied.bytes = 0;
+        set_note(note_name(emptied), to_note(emptied));
+        index_.add(std::move(emptied));
     }
 }
 
@@ -166,19 +174,21 @@ Holdings BatchLog::take_page(const wire::Page& page) {
     Holdings declined;
     UtcTime declined_until = UtcTime::min();
     UtcTime taken_until = UtcTime::min();
-    std::vector<std::pair<const wire::Batch*, UtcTime>> taken;
+    std::vector<std::tuple<const wire::Batch*, UtcTime, UtcTime>> taken;
+    if (closed_ || waiting_bytes() > max_waiting_bytes) return {};
     for (const wire::Batch& batch : page.batches) {
         const UtcTime date = date_of(batch).value_or(page.reached.value_or(batch.times.to));
-        const UtcTime birth = expiry_.birth_of(date, page);
-        if (expiry_.has_expired(date, birth) || (!has_room() && expiry_.would_go_first(date, birth, index_))) {
+        const UtcTime birth = expiry_.adopt(date, page);
+        const bool has_expired = expiry_.has_expired(date, birth);
+        if (!has_expired && (has_room() || !expiry_.would_go_first(date, birth, index_))) {
+            taken.emplace_back(&batch, date, birth);
+            taken_until = std::max(taken_until, date);
+        } else if (has_expired || size().to_pack == 0) {
+            // While packing may still make room for it, the batch is left to be fetched again.
             declined.add(batch.id);
             declined_until = std::max(declined_until, date);
-        } else {
-            taken.emplace_back(&batch, date);
-            taken_until = std::max(taken_until, date);
         }
     }
-    if (closed_ || waiting_bytes() > max_waiting_bytes) return {};
     if (!declined.empty()) expiry_.forgo(declined, declined_until);
     if (taken.empty()) return declined;
     const bool is_fresh = taken_until + live_age >= today_;
@@ -186,7 +196,7 @@ Holdings BatchLog::take_page(const wire::Page& page) {
                         std::min(taken_until, old_pages_.back().waiters.back().date) + recent > today_;
     if (!is_fresh && !shares) old_pages_.emplace_back();
     Entry& entry = is_fresh ? next_ : old_pages_.back();
-    for (const auto& [batch, date] : taken) add_to(entry, *batch, date, expiry_.birth_of(date, page), Source::repair);
+    for (const auto& [batch, date, birth] : taken) add_to(entry, *batch, date, birth, Source::repair);
     counters_.repaired_batches += taken.size();
     return declined;
 }
@@ -246,7 +256,7 @@ void BatchLog::start_write(Instant now, StoreWrite write) {
     write.trim_from = writing_trim_.trim_from;
     write.trim_to = writing_trim_.trim_to;
     write.witness = std::exchange(next_witness_, {});
-    write.reserve = std::min(reserve_, most_bytes_ - std::min(most_bytes_, index_.bytes()));
+    write.reserve = std::min(reserve_, most_bytes_ - std::min(most_bytes_, index_.size().bytes));
     store_.write(std::move(write));
 }
 
@@ -284,17 +294,24 @@ void BatchLog::on_written(Instant now, const std::optional<std::string>& error) 
         on_synced_(now, waiter.batch, waiter.source);
     }
     writing_waiters_.clear();
-    for (const PackedSegment& packed : store_.take_packed()) {
-        if (!has_segment(packed.from)) continue;
-        Segment segment = index_.take(*index_.starting_at(packed.from));
-        segment.bytes = packed.bytes;
-        segment.form.is_packed = true;
-        set_passing_note(note_name(segment), to_note(segment));
-        index_.add(std::move(segment));
-    }
+    take_packed();
     const bool full = open_.bytes >= segment_bytes || open_.to - open_.from >= segment_entries;
     if (full || (writing_old_page_ && writing_bytes_ > 0)) close_segment();
     plan_trim();
+}
+
+void BatchLog::take_packed() {
+    for (const PackedSegment& packed : store_.take_packed()) {
+        if (!has_segment(packed.from)) continue;
+        Segment segment = index_.take(*index_.starting_at(packed.from));
+        segment.was_left_unpacked = !packed.bytes;
+        if (packed.bytes) {
+            segment.bytes = *packed.bytes;
+            segment.form.is_packed = true;
+            set_passing_note(note_name(segment), to_note(segment));
+        }
+        index_.add(std::move(segment));
+    }
 }
 
 void BatchLog::close_segment() {
@@ -315,16 +332,16 @@ void BatchLog::tick(Instant now, UtcTime utc, std::optional<Duration> error) {
     expiry_.tick(now, utc, error, index_, newest_time());
     expiry_.on_held(holdings_);
     misdating_.tick(now, utc, error);
-    if (!damage_.batches.empty()) {
-        damage_.batches.remove(holdings_);
-        if (!damage_.batches.empty() && is_past_retention(damage_.times.to)) {
-            expiry_.forgo(std::exchange(damage_.batches, {}), damage_.times.to);
-        }
-        if (damage_.batches.empty()) set_note(damage_note, {});
+    if (!damage_.empty()) {
+        damage_.remove(holdings_);
+        if (damage_.empty()) save_damage();
+        give_up_damage([this](const wire::Damage& find) { return is_past_retention(find.times.to); });
     }
-    counters_.stored_bytes = index_.bytes() + open_.bytes;
+    counters_.stored_bytes = size().bytes;
     if (writing_since_) return;
     plan_trim();
+    // A pack needs a write to go with.
+    if (awaits_packing() || (size().to_pack > 0 && !has_room())) expiry_.save();
     // Peers send nothing to a disk that is slow or has failed, so it has to find out by itself that it is well again.
     // After the first slow sync, controllers need to know at once whether that was only a stall.
     const bool is_bad = health(now) != wire::DiskHealth::good;
@@ -342,8 +359,28 @@ void BatchLog::inherit(const wire::Trimmed& theirs, const wire::TimeSpan& doubt)
     if (!closed_) expiry_.inherit(theirs, doubt);
 }
 
+void BatchLog::give_up_damage(const std::function<bool(const wire::Damage&)>& is_hopeless) {
+    const wire::Damage hopeless = closed_ ? wire::Damage{} : damage_.take(is_hopeless);
+    if (hopeless.batches.empty()) return;
+    expiry_.forgo(hopeless.batches, hopeless.times.to);
+    save_damage();
+}
+
+void BatchLog::save_damage() { set_note(damage_note, damage_.empty() ? Buffer{} : to_note(damage_.all())); }
+
+LogSize BatchLog::size() const {
+    LogSize size = index_.size();
+    size.bytes += open_.bytes;
+    return size;
+}
+
 bool BatchLog::has_room() const {
-    return index_.bytes() + open_.bytes + 2 * segment_bytes <= most_bytes_ && store_.has_room_to_spare();
+    return size().bytes - size().emptied + 2 * segment_bytes <= most_bytes_ && store_.has_room_to_spare();
+}
+
+bool BatchLog::awaits_packing() const {
+    if (size().to_pack == 0) return false;
+    return is_crowded() || size().bytes + waiting_bytes() > most_bytes_ + most_bytes_ / overdraft_divisor;
 }
 
 std::size_t BatchLog::waiting_bytes() const {
@@ -354,10 +391,14 @@ std::size_t BatchLog::waiting_bytes() const {
 
 void BatchLog::plan_trim() {
     if (closed_ || trim_.trim_to > trim_.trim_from) return;
-    const std::uint64_t bytes = index_.bytes() + open_.bytes;
-    const Segment* due = expiry_.due(index_, bytes, false);
+    // What damage has emptied goes before any row, but only once its batches are back: a later read may find them.
+    const bool is_cramped = size().bytes > most_bytes_ || store_.short_of_room();
+    const Segment* emptied = is_cramped ? index_.last_emptied() : nullptr;
+    if (emptied != nullptr && (damage_.overlaps(*emptied->times) || unlisted_.contains(emptied->from)))
+        emptied = nullptr;
+    const Segment* due = emptied != nullptr ? emptied : expiry_.due(index_, size().sure() > most_bytes_);
     const bool for_room = due == nullptr && store_.short_of_room();
-    if (for_room) due = expiry_.due(index_, bytes, true);
+    if (for_room) due = expiry_.due(index_, true);
     // After a torn write, the hole of a segment that was never listed would pass for damage. A full disk can't wait.
     if (due == nullptr || (!error_ && !has_saved(note_name(*due)))) return;
     if (for_room) ++counters_.trims_for_room;
@@ -373,7 +414,7 @@ void BatchLog::plan_trim() {
     const Segment* last = index_.last_below(open_.to);
     const bool is_covered = last != nullptr && last->from > segment.from && has_saved(note_name(*last));
     trim_.notes[note_name(segment)] = is_covered ? Buffer{} : to_note(Segment{segment.from, segment.to});
-    expiry_.on_trimmed(segment, index_);
+    expiry_.on_trimmed(emptied != nullptr ? Segment{segment.from, segment.to} : segment, index_);
 }
 
 void BatchLog::read(const Extent& extent, std::optional<FlowId> flow, OnRead on_read) {
@@ -396,17 +437,15 @@ void BatchLog::on_read(Instant now, const std::vector<StoreEntry>& entries) {
 
     std::vector<wire::Batch> batches;
     bool whole = read.flow || entries.size() == read.extent.to - read.extent.from;
-    std::uint64_t bytes = 0;
     for (const StoreEntry& entry : entries) {
-        bytes += entry.bytes.size();
         if (!for_each_batch(entry.bytes, [&](const wire::Batch& batch) { batches.push_back(batch); })) whole = false;
     }
     if (!whole && read.extent.from == open_.from) close_segment();
     if (const Segment* segment = index_.starting_at(read.extent.from)) {
         // Only a read of all of a closed segment can tell which batches it has.
         if (!read.flow && read.extent.to == segment->to) {
-            forget_unreadable(*segment, batches, bytes);
-            recall_readable(*index_.starting_at(read.extent.from), batches, bytes);
+            forget_unreadable(*segment, batches);
+            recall_readable(*index_.starting_at(read.extent.from), batches);
             if (whole) unlisted_.erase(read.extent.from);
         } else if (!whole) {
             return this->read(extent_of(*segment), {}, read.on_read);
@@ -416,11 +455,10 @@ void BatchLog::on_read(Instant now, const std::vector<StoreEntry>& entries) {
 }
 
 // A read may have failed for only a moment, and no peer may have another copy.
-void BatchLog::recall_readable(const Segment& listed, const std::vector<wire::Batch>& readable, std::uint64_t bytes) {
+void BatchLog::recall_readable(const Segment& listed, const std::vector<wire::Batch>& readable) {
     // What a start could not read is not known as damaged, since nothing had listed it.
     const auto is_found = [&](const wire::Batch& batch) {
-        return !holdings_.contains(batch.id) &&
-               (damage_.batches.contains(batch.id) || !listed.batches.contains(batch.id));
+        return !holdings_.contains(batch.id) && (damaged().contains(batch.id) || !listed.batches.contains(batch.id));
     };
     if (closed_ || std::ranges::none_of(readable, is_found)) return;
 
@@ -432,17 +470,16 @@ void BatchLog::recall_readable(const Segment& listed, const std::vector<wire::Ba
         segment.add(batch.id, batch.times, std::max(date_of(batch), {listed.date()}));
     }
     holdings_.add(found);
-    damage_.batches.remove(found);
-    set_note(damage_note, damage_.batches.empty() ? Buffer{} : to_note(damage_));
+    damage_.remove(found);
+    save_damage();
 
     index_.take(listed);
-    segment.bytes = bytes;
     set_note(note_name(segment), to_note(segment));
     index_.add(std::move(segment));
 }
 
 // What this disk no longer claims, repair brings back.
-void BatchLog::forget_unreadable(const Segment& listed, const std::vector<wire::Batch>& readable, std::uint64_t bytes) {
+void BatchLog::forget_unreadable(const Segment& listed, const std::vector<wire::Batch>& readable) {
     Holdings left;
     for (const wire::Batch& batch : readable) left.add(batch.id);
     Holdings lost = listed.batches;
@@ -451,14 +488,11 @@ void BatchLog::forget_unreadable(const Segment& listed, const std::vector<wire::
 
     ++counters_.torn_entries;
     holdings_.remove(lost);
-    const wire::TimeSpan times = listed.times.value_or(wire::TimeSpan{});
-    damage_.times = damage_.batches.empty() ? times : damage_.times.joined(times);
-    damage_.batches.add(lost);
-    set_note(damage_note, to_note(damage_));
+    damage_.add({lost, listed.times.value_or(wire::TimeSpan{})});
+    save_damage();
 
     Segment segment = index_.take(listed);
     segment.batches = std::move(left);
-    segment.bytes = bytes;
     set_note(note_name(segment), to_note(segment));
     index_.add(std::move(segment));
 }
@@ -476,18 +510,17 @@ wire::TimeSpan BatchLog::widened(wire::TimeSpan span) const {
 }
 
 wire::Damage BatchLog::damage() const {
-    return {damage_.batches, {damage_.times.from, damage_.times.to + most_uncertainty_}};
+    const auto& [batches, times] = damage_.all();
+    return {batches, {times.from, times.to + most_uncertainty_}};
 }
 
 std::vector<BatchLog::Extent> BatchLog::suspects() const {
-    std::vector<Extent> extents = damage_.batches.empty() ? std::vector<Extent>{} : overlapping(damage().times);
+    std::vector<Extent> extents = damage_.empty() ? std::vector<Extent>{} : overlapping(damage().times);
     for (const LogPosition from : unlisted_) extents.push_back(extent_of(*index_.starting_at(from)));
     return extents;
 }
 
-bool BatchLog::damaged_in(const wire::TimeSpan& span) const {
-    return !damage_.batches.empty() && damage_.times.overlaps(widened(span));
-}
+bool BatchLog::damaged_in(const wire::TimeSpan& span) const { return damage_.overlaps(widened(span)); }
 
 std::optional<BatchLog::Extent> BatchLog::last_below(std::optional<LogPosition> position) const {
     if (!position && open_.to > open_.from) return extent_of(open_);

@@ -8,6 +8,7 @@
 #include "punctual/gateway/audit_archive.hpp"
 #include "punctual/gateway/config.hpp"
 #include "punctual/gateway/counters.hpp"
+#include "punctual/gateway/damage_list.hpp"
 #include "punctual/gateway/expiry.hpp"
 #include "punctual/gateway/last_changes.hpp"
 #include "punctual/gateway/misdating.hpp"
@@ -35,6 +36,7 @@ public:
         LogPosition to = 0;
         UtcTime date;
         UtcTime birth;
+        std::uint64_t bytes = 0;
     };
 
     /// Reads the disk's index. `found` gets the notes that were there.
@@ -44,6 +46,8 @@ public:
     void append(const wire::Batch& batch, Source source);
     /// Appends what repair has brought, unless it would be trimmed at once. Returns those that it has declined.
     Holdings take_page(const wire::Page& page);
+    /// Whether more pages would take it past its limits before the store has packed those that it has.
+    [[nodiscard]] bool awaits_packing() const;
     /// Has the store hold room for an hour of these flows at their fastest.
     void reserve_room_for(const std::vector<FlowEntry>& flows);
     /// What waits is still written. Later batches and notes are dropped unanswered.
@@ -94,13 +98,15 @@ public:
     /// What is synced.
     [[nodiscard]] const Holdings& holdings() const { return holdings_; }
     /// The batches that a read has found damaged, and that have not been fetched again.
-    [[nodiscard]] const Holdings& damaged() const { return damage_.batches; }
+    [[nodiscard]] const Holdings& damaged() const { return damage_.all().batches; }
     [[nodiscard]] bool damaged_in(const wire::TimeSpan& span) const;
     /// The same, with every time that their rows may touch.
     [[nodiscard]] wire::Damage damage() const;
+    /// The damage that this picks counts as trimmed from now on.
+    void give_up_damage(const std::function<bool(const wire::Damage&)>& is_hopeless);
     /// The segments in which another read may find more than the last did.
     [[nodiscard]] std::vector<Extent> suspects() const;
-    [[nodiscard]] bool has_suspects() const { return !damage_.batches.empty() || !unlisted_.empty(); }
+    [[nodiscard]] bool has_suspects() const { return !damage_.empty() || !unlisted_.empty(); }
     /// Whether the start found damage, and could not tell which batches it took.
     [[nodiscard]] bool flawed() const { return flawed_notes_ || !found_unlisted_.empty(); }
     /// Whether all of that was in entries, which a later read may find sound.
@@ -162,21 +168,24 @@ private:
     void forget_emptied();
     void add_to(Entry& entry, const wire::Batch& batch, UtcTime date, std::optional<UtcTime> birth, Source source);
     void close_segment();
+    void take_packed();
+    [[nodiscard]] LogSize size() const;
     void plan_trim();
+    void save_damage();
     void start_write(Instant now, StoreWrite write);
     void start_read();
-    void recall_readable(const Segment& listed, const std::vector<wire::Batch>& readable, std::uint64_t bytes);
-    void forget_unreadable(const Segment& listed, const std::vector<wire::Batch>& readable, std::uint64_t bytes);
+    void recall_readable(const Segment& listed, const std::vector<wire::Batch>& readable);
+    void forget_unreadable(const Segment& listed, const std::vector<wire::Batch>& readable);
 
     Store& store_;
     std::uint64_t most_bytes_;
     GatewayCounters& counters_;
     OnSynced on_synced_;
 
-    SegmentIndex index_;
+    SegmentIndex index_{store_.packs()};
     Segment open_;
     Holdings holdings_;
-    wire::Damage damage_;
+    DamageList damage_;
     bool flawed_notes_ = false;
     bool ended_torn_ = false;
     std::set<LogPosition> unlisted_;

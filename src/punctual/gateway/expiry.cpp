@@ -92,32 +92,40 @@ void Expiry::save() {
     if (ticked_at_ && latest_trimmed_ && is_ahead(*latest_trimmed_)) changes_[latest_note] = to_note(*latest_trimmed_);
 }
 
-UtcTime Expiry::birth_of(UtcTime date, const wire::Page& page) const {
+UtcTime Expiry::adopt(UtcTime date, const wire::Page& page) {
     if (!page.birth || !page.reached) return date;
     const UtcTime there = date + (*page.birth - *page.reached);
-    const UtcTime here = std::max(date, there + (present_by(kept_.age_clock) - present_by(page.age_clock)));
-    if (!has_expired(date, here) || is_past(kept_.trimmed, date) || !page.age_clock || !kept_.age_clock) return here;
+    const Duration offset = present_by(kept_.age_clock) - present_by(page.age_clock);
+    const UtcTime here = std::max(date, there + offset);
+    if (!page.age_clock || (has_expired(date, here) && is_past(kept_.trimmed, date))) return here;
     // The time of day may have leapt ahead before this disk was new, so only the sender knows the batch's age.
-    return *kept_.age_clock - std::max(*page.age_clock - there, 0us);
+    const Duration age = std::max(*page.age_clock - std::clamp(page.gain, 0us, retention_.age) - *page.birth, 0us);
+    const UtcTime stored = kept_.age_clock.value_or(utc_) - age;
+    // The leap counts as a gain, as it does there, so that births keep the order of the rows.
+    const Duration gain = std::min(stored - std::max(*page.reached, *page.birth + offset), retention_.age);
+    if (gain > kept_.gain.time) {
+        kept_.gain.time = gain;
+        save();
+    }
+    return std::max(here, stored - kept_.gain.time);
 }
 
 bool Expiry::would_go_first(UtcTime date, UtcTime birth, const SegmentIndex& index) const {
     const Segment* oldest = index.first_born();
     // The horizon alone does not decide, since it may be inherited from a peer that keeps far less.
-    if (!is_past(kept_.trimmed, date)) return false;
-    if (oldest == nullptr) return true;
-    if (is_ahead(date)) return date <= latest_trimmed_;
+    if (!is_past(kept_.trimmed, date) || date > latest_trimmed_) return false;
+    if (oldest == nullptr || is_ahead(date)) return true;
     // Disks differ a little on a batch's birth, and one that this disk has trimmed must not come back for that.
     return birth < oldest->birth() + (date <= oldest->date() ? clock_slack : 0us);
 }
 
-const Segment* Expiry::due(const SegmentIndex& index, std::uint64_t bytes, bool short_of_room) const {
+const Segment* Expiry::due(const SegmentIndex& index, bool is_full) const {
     const Segment* oldest = index.first_born();
     if (oldest == nullptr || !ticked_at_) return nullptr;
     for (const Segment* segment : {oldest, index.first_dated()}) {
         if (has_expired(segment->date(), segment->birth())) return segment;
     }
-    if (bytes <= retention_.bytes && !short_of_room) return nullptr;
+    if (!is_full) return nullptr;
     // Times that have yet to come say nothing of age, so the order of writing decides.
     const Segment* ahead = index.first_born(present_by(kept_.age_clock) + clock_slack);
     return ahead != nullptr && ahead->from < oldest->from ? ahead : oldest;

@@ -34,15 +34,17 @@ public:
     /// The age clock follows the time of day, but at between one and two times the pace of the monotonic clock. A blank
     /// store has none until it has heard a peer's clock.
     [[nodiscard]] std::optional<UtcTime> age_clock() const { return kept_.age_clock; }
-    /// When a batch of that date, which came in that page, was born by this disk's age clock.
-    [[nodiscard]] UtcTime birth_of(UtcTime date, const wire::Page& page) const;
+    [[nodiscard]] Duration gain() const { return kept_.gain.time; }
+    /// When a batch of that date, which came in that page, was born by this disk's age clock. It has no less of its
+    /// life left here than on the sender's disk.
+    UtcTime adopt(UtcTime date, const wire::Page& page);
     [[nodiscard]] bool has_expired(UtcTime date, UtcTime birth) const {
         return is_too_old(date) && birth + retention_.age + kept_.gain.time < kept_.age_clock;
     }
     /// Whether a full log would trim such a batch before any that it has.
     [[nodiscard]] bool would_go_first(UtcTime date, UtcTime birth, const SegmentIndex& index) const;
-    /// The segment to trim from a log of that many bytes, if any.
-    [[nodiscard]] const Segment* due(const SegmentIndex& index, std::uint64_t bytes, bool short_of_room) const;
+    /// The segment to trim, if any.
+    [[nodiscard]] const Segment* due(const SegmentIndex& index, bool is_full) const;
     /// `left` is the log without that segment.
     void on_trimmed(const Segment& segment, const SegmentIndex& left);
     /// The batches are not on the disk, and count as trimmed.

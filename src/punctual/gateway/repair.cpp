@@ -42,7 +42,20 @@ void Repair::tick(Instant now) {
     }
     unsynced_.remove(log_.holdings());
     counters_.batches_to_repair = missing.size();
+    log_.give_up_damage(std::bind_front(&Repair::have_peers_trimmed, this, now));
     if (!missing.empty() || !log_.damaged().empty()) fetch_at_ = now;
+}
+
+bool Repair::have_peers_trimmed(Instant now, const wire::Damage& find) const {
+    const auto may_have_it = [&](const Ring::Member& member) {
+        const auto donor = donors_.find(member.address);
+        if (donor == donors_.end()) return member.lost_at || member.answers(now);
+        Holdings unasked = find.batches;
+        unasked.remove(donor->second.lacks);
+        return !unasked.empty() || donor->second.damaged.overlaps(find.batches) ||
+               !log_.expiry().is_past(donor->second.trimmed, find.times.from);
+    };
+    return !donors_.empty() && std::ranges::none_of(ring_.others(), may_have_it);
 }
 
 void Repair::on_directory() {
@@ -79,6 +92,8 @@ void Repair::on_offer(Instant now, Address from, const wire::Offer& offer) {
     Donor& donor = donors_[from];
     if (donor.missing.empty()) donor.not_before = now + settling_time;
     donor.missing = offer.batches;
+    donor.damaged = offer.damage.batches;
+    donor.trimmed = offer.trimmed;
     donor.is_coarse = offer.coarse;
     donor.offered = offer.awaits_taken ? offer.batches : Holdings{};
     const bool begins_to_wait = !std::exchange(donor.awaits_taken, offer.awaits_taken) && offer.awaits_taken;
@@ -112,7 +127,7 @@ void Repair::on_wakeup(Instant now) {
     if (now < fetch_at_) return;
     fetch_at_ = never;
     if (log_.error()) return;
-    if (log_.waiting_bytes() > max_unsynced_bytes) {
+    if (log_.waiting_bytes() > max_unsynced_bytes || log_.awaits_packing()) {
         fetch_at_ = now + disk_wait;
         return;
     }
@@ -159,7 +174,8 @@ void Repair::on_want(Address from, wire::Want want) {
               [this, from, wanted = std::move(want.batches), extent = *extent](
                   Instant /*now*/, const std::vector<wire::Batch>& batches, bool /*whole*/) {
                   reading_for_.erase(from);
-                  wire::Page page{{}, extent.date, extent.birth, log_.expiry().age_clock()};
+                  const Expiry& expiry = log_.expiry();
+                  wire::Page page{{}, extent.date, extent.birth, expiry.age_clock(), {}, expiry.gain(), extent.bytes};
                   std::size_t bytes = 0;
                   for (auto batch = batches.rbegin(); batch != batches.rend() && bytes < max_repair_page_bytes;
                        ++batch) {
@@ -177,6 +193,7 @@ void Repair::on_page(Instant now, Address from, const wire::Page& page) {
     if (found == donors_.end()) return;
     Donor& donor = found->second;
     donor.reached = page.reached;
+    donor.lacks = page.lacks;
     if (donor.is_coarse && donor.missing.overlaps(page.lacks)) {
         donor.missing.remove(page.lacks);
     } else if (page.batches.empty()) {
@@ -185,15 +202,17 @@ void Repair::on_page(Instant now, Address from, const wire::Page& page) {
     }
 
     std::size_t bytes = 0;
-    wire::Page lacked{{}, page.reached, page.birth, page.age_clock};
+    wire::Page lacked{{}, page.reached, page.birth, page.age_clock, {}, page.gain};
     for (const wire::Batch& batch : page.batches) {
         bytes += batch.rows.size();
         if (log_.holdings().contains(batch.id) || unsynced_.contains(batch.id)) continue;
         unsynced_.add(batch.id);
         lacked.batches.push_back(batch);
     }
+    had_room_ = had_room_ && log_.has_room();
     declined_.add(log_.take_page(lacked));
     if (is_old(now, page.reached)) {
+        bytes = std::min(bytes, page.stored_bytes.value_or(bytes));
         const double seconds = static_cast<double>(bytes) / static_cast<double>(config_.old_repair_bytes_per_s);
         next_old_page_ = std::max(next_old_page_, now) + scaled(1s, seconds);
     }

@@ -43,6 +43,9 @@ private:
     struct Donor {
         Holdings offered;
         Holdings missing;
+        Holdings lacks;  ///< As its last page said.
+        Holdings damaged;
+        wire::Trimmed trimmed;
         bool awaits_taken = false;
         bool is_current = false;  ///< Its offer has come since the directory last changed.
         bool is_coarse = false;
@@ -58,6 +61,7 @@ private:
 
     void make_offers(Instant now);
     void settle(Address address, Donor& donor);
+    [[nodiscard]] bool have_peers_trimmed(Instant now, const wire::Damage& find) const;
     [[nodiscard]] bool is_old(Instant now, std::optional<UtcTime> reached) const;
 
     const GatewayConfig& config_;

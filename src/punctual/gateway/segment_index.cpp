@@ -12,7 +12,13 @@ std::optional<Segment> listed_segment(const std::string& name, ByteView note) {
 
 void SegmentIndex::add(Segment segment) {
     if (by_position_.contains(segment.from)) return;
-    bytes_ += segment.bytes;
+    size_.bytes += segment.bytes;
+    if (segment.times && segment.batches.empty() && segment.bytes > 0) {
+        size_.emptied += segment.bytes;
+        emptied_.emplace(segment.date(), segment.from);
+    } else if (awaits_packing(segment)) {
+        size_.to_pack += segment.bytes;
+    }
     most_ahead_ = std::max(most_ahead_, segment.latest() - segment.date());
     const std::pair key{segment.date(), segment.from};
     const Segment& added = segments_.emplace(key, std::move(segment)).first->second;
@@ -20,13 +26,22 @@ void SegmentIndex::add(Segment segment) {
 }
 
 Segment SegmentIndex::take(const Segment& segment) {
-    bytes_ -= segment.bytes;
+    size_.bytes -= segment.bytes;
+    if (emptied_.erase({segment.date(), segment.from}) > 0) {
+        size_.emptied -= segment.bytes;
+    } else if (awaits_packing(segment)) {
+        size_.to_pack -= segment.bytes;
+    }
     by_position_.erase(segment.from);
     by_birth_.erase({segment.birth(), segment.from});
     return std::move(segments_.extract({segment.date(), segment.from}).mapped());
 }
 
 const Segment* SegmentIndex::first_dated() const { return segments_.empty() ? nullptr : &segments_.begin()->second; }
+
+const Segment* SegmentIndex::last_emptied() const {
+    return emptied_.empty() ? nullptr : starting_at(emptied_.rbegin()->second);
+}
 
 const Segment* SegmentIndex::first_born(UtcTime after) const {
     const auto place = by_birth_.upper_bound({after, std::numeric_limits<LogPosition>::max()});

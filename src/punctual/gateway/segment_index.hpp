@@ -2,8 +2,10 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
+#include "punctual/gateway/log_size.hpp"
 #include "punctual/gateway/store.hpp"
 #include "punctual/wire/replication.hpp"
 
@@ -12,8 +14,8 @@ namespace punctual {
 /// What a stretch of the log holds: the unit of reading and of trimming.
 struct Segment {
     LogPosition from = 0;
-    LogPosition to = 0;  ///< Not included.
-    std::uint64_t bytes = 0;
+    LogPosition to = 0;       ///< Not included.
+    std::uint64_t bytes = 0;  ///< In the store, whether they can be read or not. Only the store changes them.
     std::optional<wire::TimeSpan> times;
     Holdings batches;
     struct Date {
@@ -27,6 +29,7 @@ struct Segment {
         static auto fields(auto& self) { return std::tie(self.is_packed); }
     };
     Form form;
+    bool was_left_unpacked = false;  ///< By the store, since this start.
 
     void add(const BatchId& batch, const wire::TimeSpan& batch_times, std::optional<UtcTime> batch_date) {
         batches.add(batch);
@@ -53,10 +56,11 @@ inline constexpr std::string_view segment_note_prefix = "segment/";
 /// Nothing if the note is of another kind, empty or damaged.
 std::optional<Segment> listed_segment(const std::string& name, ByteView note);
 
-/// The closed segments of a log in order of date, which after a repair is not the order of position.
+/// The closed segments of a log in order of date, which after a repair is not the order of position. It keeps the
+/// account of their size.
 class SegmentIndex {
 public:
-    SegmentIndex() = default;
+    explicit SegmentIndex(bool store_packs) : store_packs_(store_packs) {}
     SegmentIndex(const SegmentIndex&) = delete;
     SegmentIndex& operator=(const SegmentIndex&) = delete;
 
@@ -74,13 +78,21 @@ public:
     [[nodiscard]] const Segment* newest_with(const Holdings& wanted, UtcTime no_later) const;
     [[nodiscard]] std::vector<const Segment*> overlapping(const wire::TimeSpan& span) const;
     [[nodiscard]] Holdings holdings() const;
-    [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
+    [[nodiscard]] const LogSize& size() const { return size_; }
+    /// The newest of those that `LogSize::emptied` counts.
+    [[nodiscard]] const Segment* last_emptied() const;
 
 private:
+    [[nodiscard]] bool awaits_packing(const Segment& segment) const {
+        return store_packs_ && !segment.form.is_packed && !segment.was_left_unpacked;
+    }
+
+    bool store_packs_;
     std::map<std::pair<UtcTime, LogPosition>, Segment> segments_;
     std::map<LogPosition, const Segment*> by_position_;
     std::map<std::pair<UtcTime, LogPosition>, const Segment*> by_birth_;
-    std::uint64_t bytes_ = 0;
+    std::set<std::pair<UtcTime, LogPosition>> emptied_;
+    LogSize size_;
     Duration most_ahead_{};  ///< No row's time is further after its segment's date.
 };
 

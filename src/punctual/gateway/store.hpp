@@ -50,10 +50,10 @@ struct StoreContents {
     std::vector<std::uint8_t> witness;  ///< That of some earlier write, or anything after a power cut.
 };
 
-/// A closed segment that the store now holds in fewer bytes. Its entries read as they did.
+/// A closed segment that the store has tried to pack. Its entries read as they did.
 struct PackedSegment {
     LogPosition from = 0;
-    std::uint64_t bytes = 0;
+    std::optional<std::uint64_t> bytes;  ///< Nothing if it stays as it was.
 };
 
 /// One write and one read may be under way at a time. Neither is answered before the call returns.
@@ -74,7 +74,9 @@ public:
     /// Damage has made it give up every entry before this position, but not its notes. This rises only with a write
     /// that fails, and outlasts a restart.
     [[nodiscard]] virtual LogPosition emptied_to() const { return 0; }
-    /// Those since the last call. A store may pack any segment whose note does not say that it is packed.
+    /// Whether it tries to pack each segment whose note does not say that it is packed. A pack goes with a write.
+    [[nodiscard]] virtual bool packs() const { return false; }
+    /// Those that it has tried since the last call.
     virtual std::vector<PackedSegment> take_packed() { return {}; }
 };
 

@@ -3,26 +3,41 @@
 #include "punctual/gateway/segment_index.hpp"
 
 namespace punctual {
+namespace {
+
+// The wait doubles each time, so the last try comes after 17 minutes.
+constexpr int most_packing_failures = 12;
+constexpr Duration first_packing_wait = 250ms;
+
+}  // namespace
 
 void Packer::learn(const Notes& notes) {
     for (const auto& [name, note] : notes) {
         const std::optional<Segment> segment = listed_segment(name, note);
-        if (segment && !segment->form.is_packed) waiting_[segment->from] = segment->to;
+        if (segment && !segment->form.is_packed) waiting_[segment->from] = {segment->to};
     }
 }
 
 std::optional<std::string> Packer::write(DiskWriter& writer, const StoreWrite& write) {
     std::unique_lock lock(mutex_);
     std::optional<Pack> pack = std::exchange(ready_, std::nullopt);
+    const int failures = failures_of_ready_;
     lock.unlock();
     const bool is_stored = pack && writer.write_with_pack(write, *pack);
     std::optional<std::string> error = is_stored ? std::nullopt : writer.write(write);
     lock.lock();
     if (is_stored) packed_.push_back({pack->from, pack->bytes.size()});
-    // If the pack alone was in the way, its segment waits for the next start.
-    if (error && pack) waiting_[pack->from] = pack->to;
+    if (pack && !is_stored) put_off(pack->from, {pack->to, error ? 0 : failures});
     if (!error) learn(write.notes);
+    for (auto due = put_off_.begin(); due != put_off_.end() && due->first <= clock_(); due = put_off_.erase(due))
+        waiting_.insert(due->second);
     return error;
+}
+
+void Packer::put_off(LogPosition from, Waiting segment) {
+    if (segment.failures == most_packing_failures) return packed_.push_back({from});
+    const Duration wait = first_packing_wait * (1 << segment.failures++);
+    put_off_.emplace(clock_() + wait, std::pair(from, segment));
 }
 
 bool Packer::has_work() const {
@@ -33,16 +48,23 @@ bool Packer::has_work() const {
 void Packer::prepare(DiskReader& reader) {
     std::unique_lock lock(mutex_);
     if (waiting_.empty() || ready_) return;
-    const auto [from, to] = *waiting_.rbegin();
+    const auto [from, segment] = *waiting_.rbegin();
     waiting_.erase(from);
     lock.unlock();
-    const std::vector<StoreEntry> rows = reader.read_as_stored(from, to);
+    const std::optional<std::vector<StoreEntry>> rows = reader.read_as_stored(from, segment.to);
     // A crash may have come between a pack and the note that tells of it.
-    const bool is_done = rows.size() == 1 && rows[0].position + 1 == to && start_of_pack(rows[0].bytes) == from;
-    std::optional<Buffer> bytes = !is_done && rows.size() == to - from ? pack(rows) : std::nullopt;
+    const bool is_done = rows && rows->size() == 1 && rows->front().position + 1 == segment.to &&
+                         start_of_pack(rows->front().bytes) == from;
+    std::optional<Buffer> bytes = rows && !is_done && rows->size() == segment.to - from ? pack(*rows) : std::nullopt;
     lock.lock();
-    if (is_done) packed_.push_back({from, rows[0].bytes.size()});
-    if (bytes) ready_ = Pack{from, to, std::move(*bytes)};
+    if (bytes) {
+        ready_ = Pack{from, segment.to, std::move(*bytes)};
+        failures_of_ready_ = segment.failures;
+    } else if (rows) {
+        packed_.push_back({from, is_done ? std::optional(rows->front().bytes.size()) : std::nullopt});
+    } else {
+        put_off(from, segment);
+    }
 }
 
 std::vector<PackedSegment> Packer::take_packed() {

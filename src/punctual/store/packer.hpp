@@ -11,7 +11,10 @@ namespace punctual {
 class Packer {
 public:
     /// Takes in the notes that the store has at its opening.
-    explicit Packer(const Notes& notes) { learn(notes); }
+    explicit Packer(const Notes& notes, std::function<net::MachineTime()> clock = net::machine_now)
+        : clock_(std::move(clock)) {
+        learn(notes);
+    }
 
     /// As `DiskWriter::write`, with the pack that is ready, if any.
     std::optional<std::string> write(DiskWriter& writer, const StoreWrite& write);
@@ -22,11 +25,21 @@ public:
     std::vector<PackedSegment> take_packed();
 
 private:
-    void learn(const Notes& notes);
+    struct Waiting {
+        LogPosition to = 0;
+        int failures = 0;
+    };
 
+    void learn(const Notes& notes);
+    /// The disk may fail for only a moment, so the segment is given up only after it has done so for minutes.
+    void put_off(LogPosition from, Waiting segment);
+
+    std::function<net::MachineTime()> clock_;
     mutable std::mutex mutex_;
-    std::map<LogPosition, LogPosition> waiting_;  ///< Each segment's end, by its start.
+    std::map<LogPosition, Waiting> waiting_;  ///< By their starts.
+    std::multimap<net::MachineTime, std::pair<LogPosition, Waiting>> put_off_;
     std::optional<Pack> ready_;
+    int failures_of_ready_ = 0;
     std::vector<PackedSegment> packed_;
 };
 

@@ -87,9 +87,14 @@ std::uint64_t Room::allotted() const {
     return std::max(status.st_size, status.st_blocks * S_BLKSIZE / step_bytes * step_bytes);
 }
 
+std::uint64_t Room::used() {
+    const std::uint64_t pages = pages_.number();
+    return (pages - std::min(pages, free_pages_.number())) * page_bytes_;
+}
+
 void Room::secure(std::uint64_t reserve) {
     const std::uint64_t size = pages_.number() * page_bytes_;
-    const std::uint64_t used = size - std::min(size, free_pages_.number() * page_bytes_);
+    const std::uint64_t used = this->used();
     if (size > allotted()) std::ignore = database_.allot(sql::Database::File::database, size, step_bytes);
     allot_log();
     const std::uint64_t held = allotted();

@@ -18,6 +18,8 @@ public:
     /// Just before a commit: has the database's new pages allotted, and by degrees `reserve` bytes more, as far as the
     /// disk can spare them. Throws std::runtime_error if the pages don't fit.
     void secure(std::uint64_t reserve);
+    /// The bytes of the pages that hold something.
+    std::uint64_t used();
     /// Whether the file has little unused room, and the disk too little for it to grow.
     [[nodiscard]] bool is_short() const { return short_; }
     /// Whether it can take half of the reserve and a few segments more before it is.

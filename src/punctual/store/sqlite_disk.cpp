@@ -120,6 +120,13 @@ LogPosition end_of(const sql::Database& database) {
     return sql::Statement(database, "SELECT max(position) + 1 FROM entries").number();
 }
 
+/// An entry that holds nothing. The last entry is what tells the next start where the log ends.
+Buffer end_mark() {
+    Buffer mark = blank_record();
+    seal_record(mark);
+    return mark;
+}
+
 struct Failure {
     std::string text;
     bool damage = false;
@@ -143,8 +150,8 @@ struct DiskWriter::Connection {
             // With the first change, so that an earlier release never meets what it can't read.
             if (!stamped) database.execute(version_stamp());
             if (chores != Chores::none && write.trim_from < write.trim_to && new_end > 0) {
-                // The last entry stays, since it is what tells the next start where the log ends.
-                trim.run(write.trim_from, std::min(write.trim_to, new_end - 1));
+                trim.run(write.trim_from, write.trim_to);
+                if (write.trim_from < new_end && write.trim_to >= new_end) append.run(new_end - 1, view(end_mark()));
                 if (chores == Chores::all) trim_old_index(write.trim_from, write.trim_to);
             }
             if (!write.entry.empty()) append.run(end, view(write.entry));
@@ -178,7 +185,9 @@ struct DiskWriter::Connection {
 
     /// The entries go first, so that the pack can have their pages.
     void put(const Pack& pack) {
-        if (count.number(pack.from, pack.to) != pack.to - pack.from) throw std::runtime_error("its entries have gone");
+        // An end mark is smaller than any pack.
+        if (count.number(pack.from, pack.to, pack.bytes.size()) != pack.to - pack.from)
+            throw std::runtime_error("its entries have gone");
         trim.run(pack.from, pack.to);
         append.run(pack.to - 1, view(pack.bytes));
         trim_old_index(pack.from, pack.to);
@@ -199,7 +208,8 @@ struct DiskWriter::Connection {
     sql::Statement trim{database, "DELETE FROM entries WHERE position >= ? AND position < ?"};
     sql::Statement put_note{database, "INSERT INTO notes VALUES (?1, ?2) ON CONFLICT DO UPDATE SET bytes = ?2"};
     sql::Statement remove_note{database, "DELETE FROM notes WHERE name = ?"};
-    sql::Statement count{database, "SELECT count(*) FROM entries WHERE position >= ? AND position < ?"};
+    sql::Statement count{
+        database, "SELECT count(*) * (sum(length(bytes)) > ?3) FROM entries WHERE position >= ?1 AND position < ?2"};
     sql::Statement trim_index{database, "DELETE FROM flow_index WHERE key >= ? AND key < ?"};
     LogPosition end = end_of(database);
     bool stamped = version_of(database) == store_version;
@@ -248,6 +258,32 @@ DiskWriter::~DiskWriter() {
 
 StoreContents DiskWriter::contents() { return {connection_->end, connection_->notes}; }
 
+Notes DiskWriter::recount() const {
+    const sql::Database& database = connection_->database;
+    std::map<std::string, Segment> segments;
+    std::uint64_t listed = 0;
+    for (const auto& [name, note] : connection_->notes) {
+        std::optional<Segment> segment = listed_segment(name, note);
+        if (!segment) continue;
+        listed += segment->bytes;
+        if (segment->form.is_packed) segments[name] = std::move(*segment);
+    }
+    Notes corrected;
+    try {
+        // Measuring every pack of a large store takes seconds, so it needs a reason.
+        const bool is_overstated = listed > connection_->room.used();
+        sql::Statement measure(database, "SELECT length(bytes) FROM entries WHERE position = ?");
+        for (auto& [name, segment] : segments) {
+            if (!is_overstated && segment.bytes > 0) continue;
+            const std::uint64_t bytes = measure.number(segment.to - 1);
+            if (std::exchange(segment.bytes, bytes) != bytes) corrected[name] = to_note(segment);
+        }
+    } catch (const sql::Error&) {
+        return corrected;  // The next start tries the others again.
+    }
+    return corrected;
+}
+
 std::optional<std::string> DiskWriter::write(const StoreWrite& write) {
     if (spoilt_) return "its store is damaged, and has yet to be replaced";
     using Chores = Connection::Chores;
@@ -289,11 +325,8 @@ void DiskWriter::replace() {
     StoreContents& kept = spoilt_.value();
     kept.notes[emptied_note] = to_note(kept.end);
     auto fresh = std::make_unique<Connection>(folder_);
-    // An entry that holds nothing marks where the log ends.
-    Buffer mark = blank_record();
-    seal_record(mark);
     fresh->end = std::max<LogPosition>(kept.end, 1) - 1;
-    const auto failure = fresh->attempt({kept.end > 0 ? mark : Buffer{}, kept.notes}, Connection::Chores::all);
+    const auto failure = fresh->attempt({kept.end > 0 ? end_mark() : Buffer{}, kept.notes}, Connection::Chores::all);
     if (failure) throw std::runtime_error(failure->text);
     connection_ = std::move(fresh);
     spoilt_.reset();
@@ -384,13 +417,14 @@ std::vector<StoreEntry> DiskReader::read(const StoreRead& read) {
     return entries;
 }
 
-std::vector<StoreEntry> DiskReader::read_as_stored(LogPosition from, LogPosition to) {
+std::optional<std::vector<StoreEntry>> DiskReader::read_as_stored(LogPosition from, LogPosition to) {
     std::vector<StoreEntry> rows;
-    connection_->scan(from, to, [&](LogPosition position, ByteView bytes) {
+    const bool whole = connection_->scan(from, to, [&](LogPosition position, ByteView bytes) {
         if (position < to) rows.push_back({position, {bytes.begin(), bytes.end()}});
         return true;
     });
-    return rows;
+    // Damage may lie just past the range.
+    return whole || rows.size() == to - from ? std::optional(std::move(rows)) : std::nullopt;
 }
 
 // No statement is open during a visit. One that was would keep the writer from using its log again.

@@ -24,6 +24,8 @@ public:
     ~DiskWriter();
 
     StoreContents contents();
+    /// The notes of segments that say other sizes than the file holds, put right. 0.4.0 left such after failed reads.
+    [[nodiscard]] Notes recount() const;
     /// Durable when it returns, unless it returns an error.
     std::optional<std::string> write(const StoreWrite& write);
     /// The same, and the pack replaces its entries. False if it has changed nothing, as when those have been trimmed.
@@ -65,8 +67,8 @@ public:
 
     /// Leaves out what can't be read.
     std::vector<StoreEntry> read(const StoreRead& read);
-    /// The same, but packs come as they are.
-    std::vector<StoreEntry> read_as_stored(LogPosition from, LogPosition to);
+    /// Packs come as they are. Nothing if a part can't be read.
+    std::optional<std::vector<StoreEntry>> read_as_stored(LogPosition from, LogPosition to);
     /// The visits may take any time. False if it had to leave out something that can't be read.
     bool for_each_entry(const std::function<void(ByteView)>& visit);
     /// Nothing if it is absent or among damaged pages.

@@ -17,8 +17,10 @@
 namespace punctual {
 namespace {
 
-/// A segment each time is 10 MiB/s, which keeps up with repair. The 16 GiB of an earlier release take half an hour.
+/// A segment each time is 10 MiB/s. The 16 GiB of an earlier release take half an hour.
 constexpr Duration packing_period = 25ms;
+/// Once so much has been written, the next is packed sooner, so that packing keeps up with repair.
+constexpr std::size_t hurrying_bytes = 64 << 10;
 
 }  // namespace
 
@@ -31,7 +33,9 @@ struct SqliteStore::Parts {
           packer(writer.contents().notes),
           reader(folder),
           set_aside(writer.set_aside()),
-          emptied_to(writer.emptied_to()) {}
+          emptied_to(writer.emptied_to()) {
+        recounted = writer.recount();
+    }
 
     /// A pool's own destructor would drop the last witness.
     ~Parts() {
@@ -42,8 +46,10 @@ struct SqliteStore::Parts {
 
     std::optional<std::string> write(StoreWrite& write) {
         write.notes.insert(owed.begin(), owed.end());
+        write.notes.insert(recounted.begin(), recounted.end());
         std::optional<std::string> error = packer.write(writer, write);
-        if (!error) owed.clear();
+        if (!error) owed = recounted = {};
+        written_since_pack += write.entry.size();
         if (!error) pack_in_time();
         if (!error && !write.witness.empty()) keep_witness(std::move(write.witness));
         if (writer.spoilt()) {
@@ -66,7 +72,9 @@ struct SqliteStore::Parts {
 
     /// Packs are made on the reading thread, so that no sync waits for one.
     void pack_in_time() {
-        if (net::machine_now() < packs_at || !packer.has_work() || is_packing.exchange(true)) return;
+        const bool is_due = net::machine_now() >= packs_at || written_since_pack >= hurrying_bytes;
+        if (!is_due || !packer.has_work() || is_packing.exchange(true)) return;
+        written_since_pack = 0;
         packs_at = net::machine_now() + packing_period;
         asio::post(reading, [this] {
             try {
@@ -120,8 +128,10 @@ struct SqliteStore::Parts {
     std::function<void(Answer)> post;
     DiskWriter writer;
     Notes owed;
+    Notes recounted;  ///< Segments' notes whose sizes were wrong.
     Packer packer;
     net::MachineTime packs_at;
+    std::size_t written_since_pack = 0;
     std::atomic<bool> is_packing = false;
     std::mutex reader_mutex;
     std::optional<DiskReader> reader;
@@ -149,6 +159,7 @@ SqliteStore::~SqliteStore() = default;
 
 StoreContents SqliteStore::contents() {
     StoreContents contents = parts_->writer.contents();
+    for (const auto& [name, note] : parts_->recounted) contents.notes[name] = note;
     std::ostringstream text;
     text << std::ifstream(parts_->witness_file, std::ios::binary).rdbuf();
     contents.witness.assign(text.view().begin(), text.view().end());

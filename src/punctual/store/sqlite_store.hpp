@@ -35,6 +35,7 @@ public:
     [[nodiscard]] bool short_of_room() const override;
     [[nodiscard]] bool has_room_to_spare() const override;
     [[nodiscard]] LogPosition emptied_to() const override;
+    [[nodiscard]] bool packs() const override { return true; }
     std::vector<PackedSegment> take_packed() override;
 
     /// For a backup: `answer` gets the page, encoded, and where the next begins. It comes as an `Answer` does.

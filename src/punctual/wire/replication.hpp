@@ -83,9 +83,12 @@ struct Page {
     /// That segment's birth, and the present, by the clock that ages the sender's rows.
     std::optional<UtcTime> birth;
     std::optional<UtcTime> age_clock;
-    Holdings lacks;  ///< All that was wanted, if the sender has none of it.
+    Holdings lacks;                             ///< All that was wanted, if the sender has none of it.
+    Duration gain{};                            ///< What that clock has gained, and the sender's rows don't age by.
+    std::optional<std::uint64_t> stored_bytes;  ///< What the segment takes on the sender's disk.
     static auto fields(auto& self) {
-        return std::tie(self.batches, self.reached, self.birth, self.age_clock, self.lacks);
+        return std::tie(self.batches, self.reached, self.birth, self.age_clock, self.lacks, self.gain,
+                        self.stored_bytes);
     }
 };
 
