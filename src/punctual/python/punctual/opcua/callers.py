@@ -21,6 +21,7 @@ def say(text: str) -> None:
 class Caller:
     name: str
     access: Path | None = None  # A client's folder. Without one, the caller only reads.
+    credentials: tuple[bytes, ...] = ()  # With others in its folder, it is another caller.
 
 
 class Folder:
@@ -52,9 +53,10 @@ class Folder:
             try:
                 content = file.read_bytes()
                 load = x509.load_pem_x509_certificate if b"-----BEGIN" in content else x509.load_der_x509_certificate
-                has_credential = file.parent != self.trusted and any(file.parent.glob("**/credential.pem"))
+                own = [] if file.parent == self.trusted else sorted(file.parent.glob("**/credential.pem"))
+                digests = tuple(hashlib.sha256(credential.read_bytes()).digest() for credential in own)
                 callers[load(content).public_bytes(Encoding.DER)] = (
-                    Caller(file.parent.name, file.parent) if has_credential else Caller(file.stem))
+                    Caller(file.parent.name, file.parent, digests) if own else Caller(file.stem))
             except (OSError, ValueError) as error:
                 if file not in self._unreadable:
                     say(f"{file} is ignored, since it can't be read as a certificate: {error}")

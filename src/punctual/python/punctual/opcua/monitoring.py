@@ -3,13 +3,20 @@
 asyncua's own rule lets a deadband swallow a change of status, and lets a value creep through one unreported.
 Nor does it say when an item's queue has overflowed.
 """
+from collections.abc import Callable
 from dataclasses import replace
 from typing import Any
 
 from asyncua import ua
+from asyncua.server.address_space import AddressSpace
+from asyncua.server.internal_subscription import InternalSubscription
 from asyncua.server.monitored_item_service import MonitoredItemService
 
 from .tags import OVERFLOW
+
+
+def unknown_node() -> ua.DataValue:
+    return ua.DataValue(StatusCode=ua.StatusCode(ua.StatusCodes.BadNodeIdUnknown))
 
 
 def is_news(last: ua.DataValue | None, value: ua.DataValue, wanted: Any) -> bool:
@@ -27,12 +34,19 @@ def is_news(last: ua.DataValue | None, value: ua.DataValue, wanted: Any) -> bool
 
 
 class Monitoring(MonitoredItemService):
+    def __init__(self, subscription: InternalSubscription, space: AddressSpace,
+                 sees: Callable[[ua.NodeId], bool]) -> None:
+        super().__init__(subscription, space)
+        self._sees = sees
+
     async def datachange_callback(self, handle: int, value: ua.DataValue, error: ua.StatusCode | None = None) -> None:
         number = self._monitored_datachange[handle]
         item = self._monitored_items[number]
         if item.mode == ua.MonitoringMode.Disabled:
             item.mvalue.current_dvalue = None
             return
+        if not self._sees(item.read_value_id.NodeId):
+            value = unknown_node()
         if not is_news(item.mvalue.current_dvalue, value, item.filter):
             return
         item.mvalue.current_dvalue = value

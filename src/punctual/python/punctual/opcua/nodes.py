@@ -6,6 +6,7 @@ None is ever deleted, so that a monitored item outlives a change of the lists.
 from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Any
+from urllib.parse import unquote
 
 from asyncua import ua
 from asyncua.server.address_space import AddressSpace, AttributeValue, NodeData
@@ -16,11 +17,16 @@ from .tags import OVERFLOW, TYPES, Sample, Tag
 NAMESPACE = "urn:punctual:flows"
 Ids, Attributes = ua.ObjectIds, ua.AttributeIds
 READ, WRITE, HISTORY = 1, 2, 4  # The bits of an AccessLevel.
+Subject = str | tuple[str, ...]  # A flow's name, or a folder's path.
 
 
 def escaped(name: str) -> str:
     """Node ids divide their parts by / and #."""
     return name.replace("%", "%25").replace("/", "%2F").replace("#", "%23")
+
+
+def folders_of(flow: Flow, has_areas: bool) -> tuple[str, ...]:
+    return tuple(filter(None, (flow.name.partition(":")[0] if has_areas else "", flow.loop)))
 
 
 class Nodes:
@@ -35,6 +41,14 @@ class Nodes:
         self._published: dict[str, int] = {}
         self._parents: dict[ua.NodeId, ua.NodeId] = {}
         self._root = self._put("#", ua.NodeId(Ids.ObjectsFolder), Ids.Organizes, "Plant", Ids.FolderType)
+
+    def subject_of(self, node: ua.NodeId) -> Subject:
+        """What the node tells of. That is empty for the top folder, and for the standard's own nodes."""
+        if node.NamespaceIndex != self._namespace or not isinstance(node.Identifier, str):
+            return ""
+        if node.Identifier.startswith("#"):
+            return tuple(map(unquote, node.Identifier.split("/")[1:]))
+        return unquote(node.Identifier.partition("#")[0].partition("/")[0])
 
     async def follow(self, flows: list[Flow]) -> None:
         """Brings the nodes up to date with the plant's lists."""
@@ -89,9 +103,9 @@ class Nodes:
 
     def _offer(self, tag: Tag) -> None:
         flow = tag.flow
-        area, _, bare = flow.name.partition(":") if self._has_areas else ("", "", flow.name)
+        bare = flow.name.partition(":")[2] if self._has_areas else flow.name
         parent, path = self._root, "#"
-        for folder in filter(None, (area, flow.loop)):
+        for folder in folders_of(flow, self._has_areas):
             path += f"/{escaped(folder)}"
             parent = self._put(path, parent, Ids.Organizes, folder, Ids.FolderType)
         self._values[flow.name] = []
