@@ -57,6 +57,7 @@ async def main(url: str, certificate: str, key: str) -> None:
             "write by a token": await write(thief),
             "transfer": await code_of(namer.uaclient.transfer_subscriptions(
                 ua.TransferSubscriptionsParameters([number], True))),
+            "republish": await code_of(namer.uaclient.session.republish(number, 1)),
             "delete": await code_of(namer.uaclient.delete_subscriptions([number])),
         }))
 

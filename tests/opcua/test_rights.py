@@ -23,7 +23,8 @@ class Rights(ServerTest):
                          "key.pem")
         self.assertEqual(json.loads(said.splitlines()[-1]), {
             "write by a certificate": "BadUserAccessDenied", "write by a token": "BadUserAccessDenied",
-            "transfer": "BadSubscriptionIdInvalid", "delete": "BadSubscriptionIdInvalid"})
+            "transfer": "BadSubscriptionIdInvalid", "republish": "BadSubscriptionIdInvalid",
+            "delete": "BadSubscriptionIdInvalid"})
 
     def test_a_caller_that_was_revoked_while_it_was_away_gets_no_session(self) -> None:
         self.run_plant()
