@@ -1,9 +1,14 @@
 // What the bridges make of a controller's notices.
 #include <gmock/gmock.h>
 
+#include <fstream>
+
+#include "punctual/bridge/map_file.hpp"
 #include "punctual/bridge/mqtt_publisher.hpp"
 #include "punctual/bridge/register_bank.hpp"
+#include "punctual/bridge/user_layout.hpp"
 #include "punctual/client/value.hpp"
+#include "support/scratch_folder.hpp"
 
 namespace punctual::bridge {
 namespace {
@@ -21,7 +26,9 @@ public:
                 .in_charge = opened && !rival_,
                 .vacant = !opened && !rival_,
                 .reachable = reachable,
-                .fail_safe = fail_safe};
+                .fail_safe = fail_safe,
+                .last_confirmed = last_confirmed,
+                .watchdog_ran_out = watchdog_ran_out};
     }
     [[nodiscard]] std::vector<GatewayStatus> gateways() const override { return {}; }
     void subscribe(ControlListener& listener) override { listeners_.push_back(&listener); }
@@ -45,6 +52,7 @@ public:
         fail_safe = {valve, UtcTime{3s}, {}, format_of(listed_, valve).pack({value})};
         for (ControlListener* listener : listeners_) listener->on_failed_safe(*fail_safe);
     }
+    void list_fail_safe_value(double value) { listed_.instruments.add({.flow = valve, .fail_safe = {value}}); }
     void lose_to_rival() {
         rival_ = true;
         if (!opened) return;
@@ -59,6 +67,8 @@ public:
     bool opened = false;
     bool reachable = true;
     std::optional<FailSafe> fail_safe;
+    std::optional<ConfirmedCommand> last_confirmed;
+    std::optional<Instant> watchdog_ran_out;
 
 private:
     bool rival_ = false;
@@ -180,6 +190,34 @@ TEST_F(Writes, GiveWayToTheFailSafeValueUntilTheValveObeysAgain) {
     port.fail_safe.reset();
     ASSERT_EQ(bank.read(place_of(valve), shown), Refusal::none);
     EXPECT_THAT(shown, ElementsAre(0, 0, number(Quality::good)));
+}
+
+TEST(RegisterBank, ShowsWhereAValveStandsWhateverItsSubstitute) {
+    using testing::ElementsAre;
+    OneValve port;
+    port.list_fail_safe_value(5);
+    const ScratchFolder folder;
+    std::ofstream(folder.path() / "map.csv") << "flow,shows,address,type,substitute\nPV-1.OUT,,30001,uint16,9999\n"
+                                                "PV-1.OUT,,30002,uint16,last\nPV-1.OUT,quality,30003\n";
+    const ModbusOptions options{.allow_writes = true};
+    RegisterBank bank(port, options,
+                      std::make_unique<UserLayout>(read_map(folder.path() / "map.csv", port.directory(), options),
+                                                   [](const MapRow& /*lost*/) {}));
+    const auto shown = [&] {
+        std::array<std::uint16_t, 3> words{};
+        EXPECT_EQ(bank.read({1, 0, Table::input}, words), Refusal::none);
+        return words;
+    };
+    const PayloadFormat format = format_of(port.directory(), valve);
+    port.send(valve, format.pack({80}), port.now());
+    port.confirm(0);
+    port.last_confirmed = {format.pack({30}), port.now()};
+    EXPECT_THAT(shown(), ElementsAre(9999, 30, number(Quality::stale)));
+    port.last_confirmed.reset();
+    port.watchdog_ran_out = port.now();
+    EXPECT_THAT(shown(), ElementsAre(9999, 5, number(Quality::stale)));
+    port.fail_safe_to(7);
+    EXPECT_THAT(shown(), ElementsAre(7, 7, number(Quality::fail_safe)));
 }
 
 TEST(MqttPublisher, TellsOfAFailSafeActionAndKeepsItInTheStatusWhileItHolds) {

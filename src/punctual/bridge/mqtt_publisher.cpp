@@ -118,6 +118,7 @@ MqttMessage MqttPublisher::status_message(const Tag& tag, const FlowStatus& stat
               {"reason", reason}, {"deadline_ms", to_ms(status.deadline)},
               {"q", status.q},    {"valid_until_ms", unix_ms(time_of_day_() + validity)}};
     if (status.fail_safe) json.update(fail_safe_json(tag.format, *status.fail_safe));
+    if (status.watchdog_ran_out && !status.fail_safe) json["quality"] = name(Quality::stale);
     json.update(columns_of(tag.format));
     return {prefix_ + "/status/" + tag.level, text_of(json), status.state != FlowState::admitted, status_life};
 }

@@ -103,16 +103,28 @@ bool ProcessImage::is_sound(FlowId flow, const Values& values) const {
 }
 
 std::vector<double> ProcessImage::last_sound(FlowId flow) const {
-    return format(flow)->unpack(tags_[number(flow)].last_sound).numbers;
+    const PayloadFormat& listed = *format(flow);
+    if (listed.flow().direction == Direction::down) {
+        const FlowStatus valve = port_.status(flow);
+        if (std::vector<double> numbers = sample(flow, port_.now()).numbers; !numbers.empty()) return numbers;
+        if (valve.watchdog_ran_out && !listed.instrument().fail_safe.empty()) return listed.instrument().fail_safe;
+    }
+    return listed.unpack(tags_[number(flow)].last_sound).numbers;
 }
 
-std::optional<FailSafe> ProcessImage::fail_safe_of(FlowId flow) const {
-    return format(flow)->flow().direction == Direction::down ? port_.status(flow).fail_safe : std::nullopt;
+FlowStatus ProcessImage::valve_status(FlowId flow) const {
+    return format(flow)->flow().direction == Direction::down ? port_.status(flow) : FlowStatus{};
+}
+
+std::vector<double> ProcessImage::sound_numbers(FlowId flow, const Payload& payload) const {
+    Values values = values_in(*format(flow), payload);
+    return values.fault.empty() ? std::move(values.numbers) : std::vector<double>{};
 }
 
 bool ProcessImage::is_recent(FlowId flow, Instant now) const {
     if (format(flow) == nullptr) return false;
-    if (fail_safe_of(flow)) return true;
+    if (const FlowStatus valve = valve_status(flow); valve.fail_safe || valve.watchdog_ran_out)
+        return valve.fail_safe.has_value();
     const Tag& tag = tags_[number(flow)];
     const FlowSpec& spec = format(flow)->flow();
     // Two misses in a row leave the value in place.
@@ -122,13 +134,12 @@ bool ProcessImage::is_recent(FlowId flow, Instant now) const {
 
 Sample ProcessImage::sample(FlowId flow, Instant now) const {
     if (format(flow) == nullptr) return {};
-    if (const std::optional<FailSafe> action = fail_safe_of(flow)) {
-        const Values values = values_in(*format(flow), action->payload);
-        return {values.fault.empty() ? values.numbers : std::vector<double>{}, Quality::fail_safe};
-    }
+    const FlowStatus valve = valve_status(flow);
+    if (valve.fail_safe) return {sound_numbers(flow, valve.fail_safe->payload), Quality::fail_safe};
     if (tags_[number(flow)].payload.empty()) return {};
     const Tag& tag = tags_[number(flow)];
     const FlowSpec& spec = format(flow)->flow();
+    if (valve.watchdog_ran_out) return {{}, Quality::stale};
     Values values = values_in(*format(flow), tag.payload);
     if (!tag.sent_after) return {std::move(values.numbers), Quality::stale};
     const Duration age = now - *tag.sent_after;
@@ -137,6 +148,8 @@ Sample ProcessImage::sample(FlowId flow, Instant now) const {
     const bool fresh = spec.direction == Direction::up ? age <= stale_after(spec)
                                                        : !tag.restored && age <= format(flow)->watchdog() &&
                                                              tag.writes.kept_up_since(*tag.sent_after, spec, now);
+    if (const auto& last = valve.last_confirmed; !fresh && last && last->payload != tag.payload)
+        return {sound_numbers(flow, last->payload), Quality::stale, now - last->obeyed + spec.deadline};
     const Quality quality = quality_of(values, fresh, tag.state);
     return {std::move(values.numbers), quality, age};
 }

@@ -28,7 +28,8 @@ public:
     /// Null for a flow that the plant lacks.
     [[nodiscard]] const PayloadFormat* format(FlowId flow) const;
     [[nodiscard]] Sample sample(FlowId flow, Instant now) const;
-    /// The numbers of a listed flow's last message that was no fault. Empty if there is none.
+    /// The numbers of a listed flow's last message that was no fault. Empty if there is none. A valve whose watchdog
+    /// has run out has its fail-safe value, if its row gives one.
     [[nodiscard]] std::vector<double> last_sound(FlowId flow) const;
     /// Whether the last message is no fault, and known to be young enough for a master that reads no quality.
     [[nodiscard]] bool is_recent(FlowId flow, Instant now) const;
@@ -74,8 +75,10 @@ private:
 
     void keep(Tag& tag, const Payload& payload, std::optional<Instant> sent_after) const;
     [[nodiscard]] Values values_in(const PayloadFormat& format, const Payload& payload) const;
-    /// The action by which a listed flow's valve is at its fail-safe value, if it is.
-    [[nodiscard]] std::optional<FailSafe> fail_safe_of(FlowId flow) const;
+    /// Says where a listed flow's valve stands. A sensor's says nothing.
+    [[nodiscard]] FlowStatus valve_status(FlowId flow) const;
+    /// Empty for a fault.
+    [[nodiscard]] std::vector<double> sound_numbers(FlowId flow, const Payload& payload) const;
     [[nodiscard]] Tag* find(FlowId flow);
 
     ControlPort& port_;

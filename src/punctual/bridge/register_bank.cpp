@@ -26,7 +26,8 @@ double RegisterBank::raw_number(const Point& point, const Sample& sample, Instan
     if (point.shows == Shows::age_ms)
         return sample.age ? std::ceil(to_ms(*sample.age) / encoding.scale) : traits_of(encoding.type).most;
     if (point.shows == Shows::value) {
-        if (point.substitute && !is_usable(sample.quality)) return *point.substitute;
+        const bool has_fail_safe_value = sample.quality == Quality::fail_safe && !sample.numbers.empty();
+        if (point.substitute && !is_usable(sample.quality) && !has_fail_safe_value) return *point.substitute;
         // A valve's value is usable until its watchdog is due, which may be later.
         const bool is_recent = is_usable(sample.quality) || (point.flow && image_.is_recent(*point.flow, now));
         if (point.keeps == Keeps::recent && !is_recent) return no_value;

@@ -39,17 +39,10 @@ struct CommandResult {
     Instant ended;
 };
 
-/// A command that its valve has sent a receipt for, whichever controller issued it.
-struct ConfirmedCommand {
-    Payload payload;
-    Instant obeyed;  ///< Roughly when the valve was handed it.
-};
-
 struct ChargeChange {
     FlowId flow{};
     bool in_charge = false;
-    /// Go on from this, so as not to step the valve. Nothing if the valve is known to have failed safe since, or if
-    /// this controller and the gateways have all started since.
+    /// As in `FlowStatus`. Go on from this, so as not to step the valve.
     std::optional<ConfirmedCommand> last_confirmed;
 };
 

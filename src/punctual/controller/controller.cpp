@@ -131,8 +131,8 @@ std::vector<GatewayStatus> Controller::gateways() const {
 void Controller::subscribe(ControlListener& listener) { logic_->listeners.push_back(&listener); }
 
 void Controller::open(FlowId flow) {
-    if (const auto action = logic_->fail_safe_in_force(flow); action && !logic_->flow(flow).is_open())
-        logic_->around.notices.emplace_back(*action);
+    if (control::ValveFlow* valve = logic_->flows.find_valve(flow); valve != nullptr && !valve->is_open())
+        valve->on_opening();
     logic_->flow(flow).open();
     logic_->flows.review(logic_->flow(flow));
     logic_->on_gain_known(flow);

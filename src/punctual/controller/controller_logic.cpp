@@ -169,12 +169,6 @@ void Controller::Logic::handle(GatewayLink& from, const wire::Evidence& evidence
     for (const Arrival& arrival : evidence.arrivals) {
         if (control::Flow* found = unless_replaced(flows.find(arrival.flow), from, around.roster)) {
             around.outages.came_by(around.now, found->spec().device, from.gateway, arrival.sent_after);
-            if (found->spec().direction == Direction::down) {
-                const HistoryRow receipt{.serial = arrival.serial,
-                                         .at = around.time_of_day(arrival.sent_after),
-                                         .uncertainty = arrival.uncertainty};
-                fail_safes_[arrival.flow].on_receipt(receipt, arrival.sent_after);
-            }
             found->on_arrival(from.gateway, arrival);
             flows.review(*found);
         }
@@ -224,9 +218,11 @@ void Controller::Logic::handle(GatewayLink& from, const wire::Owners& news) {
 
 void Controller::Logic::handle(GatewayLink& from, const wire::LastReceipts& known) {
     for (const wire::LastArrival& receipt : known.receipts) {
-        if (control::ValveFlow* found = unless_replaced(flows.find_valve(receipt.flow), from, around.roster))
-            found->on_confirmed(receipt.serial,
-                                {receipt.payload, around.now - (known.answered_at - receipt.sent_after)});
+        control::ValveFlow* found = unless_replaced(flows.find_valve(receipt.flow), from, around.roster);
+        if (found == nullptr) continue;
+        const Instant obeyed = around.now - (known.answered_at - receipt.sent_after);
+        found->on_recalled({.serial = receipt.serial, .at = around.time_of_day(obeyed), .payload = receipt.payload},
+                           obeyed);
     }
 }
 
@@ -245,17 +241,17 @@ void Controller::Logic::handle(GatewayLink& from, const wire::Fences& heard) {
     }
 }
 
-void Controller::Logic::handle(GatewayLink& /*from*/, const wire::FailSafes& news) {
-    for (const HistoryRow& row : news.rows) {
-        const control::Flow* valve = flows.find_valve(row.flow);
+void Controller::Logic::handle(GatewayLink& from, const wire::FailSafes& news) {
+    for (std::size_t i = 0; i < news.rows.size(); ++i) {
+        const HistoryRow& row = news.rows[i];
+        control::ValveFlow* valve = unless_replaced(flows.find_valve(row.flow), from, around.roster);
         if (valve == nullptr) continue;
-        control::FailSafeWatch& watch = fail_safes_[row.flow];
-        if (row.kind != RowKind::fail_safe) {
-            watch.on_receipt(row, Instant::min());
-        } else if (watch.on_action(around.now, row) && valve->is_open() &&
-                   (!news.recalled || watch.in_force(valve->spec().deadline))) {
-            around.notices.emplace_back(control::fail_safe_of(row));
+        if (!news.recalled) {
+            valve->on_action(row);
+        } else {
+            valve->on_recalled(row, i < news.ages.size() ? around.now - news.ages[i] : control::long_ago);
         }
+        flows.review(*valve);
     }
 }
 
@@ -591,15 +587,13 @@ FlowStatus Controller::Logic::status(FlowId id) const {
         status.in_charge = false;
         status.vacant = true;
     }
-    status.fail_safe = fail_safe_in_force(id);
+    describe_valve(status);
     if (mirror_ && flow(id).is_open()) return mirror_->shown(std::move(status));
     return status;
 }
 
-std::optional<FailSafe> Controller::Logic::fail_safe_in_force(FlowId id) const {
-    const auto watch = fail_safes_.find(id);
-    const control::Flow* valve = watch != fail_safes_.end() ? flows.find(id) : nullptr;
-    return valve != nullptr ? watch->second.in_force(valve->spec().deadline) : std::nullopt;
+void Controller::Logic::describe_valve(FlowStatus& status) const {
+    if (const control::ValveFlow* found = flows.find_valve(status.flow)) found->describe(status);
 }
 
 bool Controller::Logic::speaks_for(FlowId flow) const {
@@ -757,12 +751,14 @@ bool Controller::Logic::tell(ControlListener& listener, control::Notice& notice)
     } else if (const auto* action = std::get_if<FailSafe>(&notice)) {
         listener.on_failed_safe(*action);
     } else if (auto* status = std::get_if<FlowStatus>(&notice)) {
-        status->fail_safe = fail_safe_in_force(status->flow);
+        describe_valve(*status);
         listener.on_status(*status);
     } else if (const auto* gateway = std::get_if<GatewayStatus>(&notice)) {
         listener.on_gateway(*gateway);
     } else if (auto* change = std::get_if<ChargeChange>(&notice)) {
-        if (fail_safe_in_force(change->flow)) change->last_confirmed.reset();
+        FlowStatus valve{change->flow};
+        describe_valve(valve);
+        change->last_confirmed = valve.last_confirmed;
         listener.on_charge(*change);
     } else {
         listener.on_directory(directory);

@@ -2,7 +2,6 @@
 
 #include <deque>
 
-#include "punctual/controller/delivery/fail_safe_watch.hpp"
 #include "punctual/controller/delivery/reading_flow.hpp"
 #include "punctual/controller/flow_table.hpp"
 #include "punctual/controller/history/disk_evidence.hpp"
@@ -36,7 +35,6 @@ public:
     [[nodiscard]] control::ValveFlow& valve(FlowId id) const;
     /// As the application sees it.
     [[nodiscard]] FlowStatus status(FlowId id) const;
-    [[nodiscard]] std::optional<FailSafe> fail_safe_in_force(FlowId id) const;
     void propose(Directory wanted);
     [[nodiscard]] bool has_proposal() const { return proposed_.has_value(); }
     /// The application knows of this flow's charge, if it is a valve, and so may command it.
@@ -77,6 +75,8 @@ private:
     void handle(control::GatewayLink& from, const wire::DirectoryUpdate& update);
     void handle(control::GatewayLink& from, const wire::GatewayStates& stored);
 
+    /// Adds where the flow's valve stands now, if it is one.
+    void describe_valve(FlowStatus& status) const;
     void put_in_force(Directory next);
     void list_deferred_flows();
     /// Leaves out the pairs that other controllers could not keep. Returns false if it is too soon to tell of some.
@@ -121,7 +121,6 @@ private:
     control::ClaimExchange claims_{around, flows};
     control::LastWords last_words_;
     control::GatewayRows gateway_rows_;
-    std::map<FlowId, control::FailSafeWatch> fail_safes_;
     Instant list_open_at_ = Instant::min();
     std::ptrdiff_t answering_ = 0;  ///< Gateways, at the last beat.
     std::ptrdiff_t answering_while_listening_ = 0;

@@ -27,7 +27,11 @@ void FlowTable::set_directory(const Directory& directory) {
             if (valve != nullptr) valve->forget_claim();
         } else if (valve != nullptr) {
             valves_.push_back(valve);
+            valve->set_listed_watchdog({});
         }
+    }
+    for (const Instrument& instrument : directory.instruments.listed) {
+        if (ValveFlow* valve = find_valve(instrument.flow)) valve->set_listed_watchdog(instrument.watchdog);
     }
     // A repeater may have been added, or load taken off.
     pardon_all(true);

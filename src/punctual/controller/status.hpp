@@ -49,6 +49,12 @@ struct FailSafe {
     Payload payload;  ///< Empty if the valve's own program decided what to do.
 };
 
+/// A command that its valve has sent a receipt for, whichever controller issued it.
+struct ConfirmedCommand {
+    Payload payload;
+    Instant obeyed;  ///< Roughly when the valve was handed it.
+};
+
 struct FlowStatus {
     FlowId flow{};
     FlowState state = FlowState::pending;
@@ -78,6 +84,11 @@ struct FlowStatus {
     std::optional<FailSafe> fail_safe;  ///< The valve's last such action, unless it has obeyed a command since.
     /// What the valve's controller has sent it over the last few seconds. Nothing if no controller is heard to have it.
     std::optional<double> commands_per_second;
+    /// Where the valve stands. Nothing once it has failed safe or its watchdog has run out, and before any receipt.
+    std::optional<ConfirmedCommand> last_confirmed;
+    /// When its watchdog ran out after its last receipt, if it has. Until `fail_safe` says more, its position is
+    /// unknown: it has failed safe, unless it obeys commands of which this client does not hear.
+    std::optional<Instant> watchdog_ran_out;
 
     /// A command that is sent now goes out at once, unless its deadline has passed.
     [[nodiscard]] bool can_command() const { return in_charge && reachable; }

@@ -132,6 +132,7 @@ void Clients::hold(Instant now) {
 
 void Clients::tell(Client& client, const wire::DirectoryUpdate& lists) {
     client.scope = Scope(client.peer.permit, lists.directory);
+    client.lacks_valves = true;
     if (!client.hello) return;
     if (!client.scope.is_limited()) return outlet_.send(client.link, lists);
     outlet_.send(client.link, wire::DirectoryUpdate{client.scope.part_of(lists.directory)});
@@ -139,6 +140,23 @@ void Clients::tell(Client& client, const wire::DirectoryUpdate& lists) {
 
 void Clients::tell_all(const wire::DirectoryUpdate& lists) {
     for (Client& client : clients_) tell(client, lists);
+}
+
+void Clients::tell(const Client& client, const wire::FailSafes& known) const {
+    wire::FailSafes part{.recalled = known.recalled};
+    for (std::size_t i = 0; i < known.rows.size(); ++i) {
+        if (!client.scope.has(known.rows[i].flow)) continue;
+        part.rows.push_back(known.rows[i]);
+        if (known.recalled) part.ages.push_back(known.ages.at(i));
+    }
+    if (!part.rows.empty()) outlet_.send(client.link, part);
+}
+
+void Clients::pass_on(Instant now, const wire::FailSafes& known) {
+    for (Client& client : clients_) {
+        if (client.takes_evidence(now)) tell(client, known);
+        client.lacks_valves |= !client.takes_evidence(now);
+    }
 }
 
 void Clients::expect_back(Instant now) { expected_until_ = now + redial_time; }
@@ -200,8 +218,9 @@ void Clients::deliver(Instant now, const std::vector<Arrival>& arrivals) {
     } else if (missed_.size() < most_missed) {
         missed_.push_back(held_);
     }
-    for (const Client& client : clients_) {
+    for (Client& client : clients_) {
         if (client.takes_evidence(now)) send(client, held_);
+        client.lacks_valves |= !client.takes_evidence(now);
     }
     held_.proofs.clear();
     held_.routes.clear();

@@ -32,6 +32,7 @@ public:
         bool saving = false;  ///< By its last word, it sends this gateway each of its checkpoints.
         bool behind = false;  ///< It has yet to get what came while its link was down.
         bool has_routes = false;
+        bool lacks_valves = false;  ///< It may not know where its valves stand.
 
         /// A client that has stopped is sent nothing but pulses: all else would be stale when it went on.
         [[nodiscard]] bool listens(Instant now) const { return hello && now - heard_at <= 1s && clock.fresh(now); }
@@ -90,6 +91,11 @@ public:
             if (client.link != from && client.listens(now)) send_dated(now, client, dated, claims.sent_after);
         }
     }
+
+    /// To every client that takes evidence. The others are owed a recall.
+    void pass_on(Instant now, const wire::FailSafes& known);
+    /// Gives the client the rows within its scope.
+    void tell(const Client& client, const wire::FailSafes& known) const;
 
     [[nodiscard]] bool want_statuses(Instant now) const {
         return std::ranges::any_of(clients_,

@@ -1,6 +1,5 @@
 #include "punctual/gateway/fail_safe_keeper.hpp"
 
-#include "punctual/gateway/stored_format.hpp"
 #include "punctual/wire/fail_safe_rows.hpp"
 #include "punctual/wire/history_rows.hpp"
 
@@ -12,7 +11,7 @@ void FailSafeKeeper::on_reported(Instant now, const std::vector<FailSafeEvidence
     wire::FailSafes news;
     for (const FailSafeEvidence& action : actions) news.rows.push_back(row_of(now, action));
     ports_.replicator.add(now, news.rows, [this, news, last](Instant stored_at) {
-        if (last.kind == FailSafeEvidence::Kind::action) announce(news);
+        if (last.kind == FailSafeEvidence::Kind::action) announce(stored_at, news);
         answer(stored_at, last);
     });
 }
@@ -28,44 +27,15 @@ wire::HistoryRow FailSafeKeeper::row_of(Instant now, const FailSafeEvidence& ite
     return wire::dropped_row(item.flow, wire::RowKind::fail_safe, {earliest - std::max(length, 0us), latest});
 }
 
-void FailSafeKeeper::announce(const wire::FailSafes& news) {
-    remember(news.rows.back());
+void FailSafeKeeper::announce(Instant now, const wire::FailSafes& news) const {
+    for (const wire::HistoryRow& action : news.rows) ports_.valves.add(now, action);
     for (const Clients::Client& client : ports_.clients.all()) {
-        if (client.hello) tell(client, news);
+        if (client.hello) ports_.clients.tell(client, news);
     }
 }
 
 void FailSafeKeeper::answer(Instant now, const FailSafeEvidence& last) const {
     ports_.mesh.confirm(now, last, ports_.clock.utc(now) - ports_.clock.error());
-}
-
-void FailSafeKeeper::add_copies(const wire::Batch& batch) {
-    for_each_row(batch, [&](const BatchRow& row) {
-        if (row.kind == wire::RowKind::fail_safe) remember(row.whole(batch));
-    });
-}
-
-void FailSafeKeeper::remember(const wire::HistoryRow& action) {
-    wire::HistoryRow& last = last_.try_emplace(action.flow, action).first->second;
-    if (wire::supersedes(action, last)) last = action;
-}
-
-void FailSafeKeeper::on_hello(const Clients::Client& client, const Directory& lists) const {
-    wire::FailSafes known{.recalled = true};
-    for (const FlowEntry& entry : lists.flows) {
-        const FlowId flow = entry.spec.id;
-        if (entry.spec.direction != Direction::down) continue;
-        if (const wire::LastArrival* receipt = ports_.arrivals.find(flow))
-            known.rows.push_back(
-                {flow, wire::RowKind::arrival, receipt->serial, ports_.clock.utc(receipt->sent_after)});
-        if (last_.contains(flow)) known.rows.push_back(last_.at(flow));
-    }
-    tell(client, std::move(known));
-}
-
-void FailSafeKeeper::tell(const Clients::Client& client, wire::FailSafes news) const {
-    client.scope.keep(news.rows);
-    if (!news.rows.empty()) ports_.to_clients.send(client.link, news);
 }
 
 }  // namespace punctual

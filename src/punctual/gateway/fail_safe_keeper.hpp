@@ -1,10 +1,8 @@
 #pragma once
 
-#include <map>
-
-#include "punctual/gateway/arrival_memory.hpp"
 #include "punctual/gateway/clients.hpp"
 #include "punctual/gateway/replicator.hpp"
+#include "punctual/gateway/valve_memory.hpp"
 #include "punctual/gateway/wired_side.hpp"
 
 namespace punctual {
@@ -16,9 +14,8 @@ public:
         const GatewayConfig& config;
         const PlantClock& clock;
         Replicator& replicator;
-        const ArrivalMemory& arrivals;
+        ValveMemory& valves;
         const Clients& clients;
-        Outlet<wire::ToController>& to_clients;
         MeshSide& mesh;
     };
 
@@ -26,20 +23,13 @@ public:
 
     /// Takes the items of one report, which are all of one kind.
     void on_reported(Instant now, const std::vector<FailSafeEvidence>& actions);
-    /// A peer has just had this gateway store the batch.
-    void add_copies(const wire::Batch& batch);
-    /// Tells a new client each listed valve's last action and receipt, as far as this start of the gateway knows them.
-    void on_hello(const Clients::Client& client, const Directory& lists) const;
 
 private:
     [[nodiscard]] wire::HistoryRow row_of(Instant now, const FailSafeEvidence& item) const;
-    void announce(const wire::FailSafes& news);
+    void announce(Instant now, const wire::FailSafes& news) const;
     void answer(Instant now, const FailSafeEvidence& last) const;
-    void remember(const wire::HistoryRow& action);
-    void tell(const Clients::Client& client, wire::FailSafes news) const;
 
     Ports ports_;
-    std::map<FlowId, wire::HistoryRow> last_;
 };
 
 }  // namespace punctual

@@ -53,7 +53,7 @@ bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, w
             [&](const wire::Batch& batch) {
                 log.append(batch, BatchLog::Source::peer);
                 last_arrivals.add_copies(now, batch);
-                fail_safes.add_copies(batch);
+                valves.add_copies(now, batch);
             },
             [&](const wire::Synced& synced) { replicator.on_synced(now, synced.id, peer); },
             [&](const wire::Ping& ping) {
@@ -68,7 +68,10 @@ bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, w
             },
             [&](const wire::Offer& offer) { repair.on_offer(now, peer, offer); },
             [&](wire::Want& want) { repair.on_want(peer, std::move(want)); },
-            [&](const wire::Page& page) { repair.on_page(now, peer, page); },
+            [&](const wire::Page& page) {
+                repair.on_page(now, peer, page);
+                for (const wire::Batch& batch : page.batches) valves.add_old(now, batch);
+            },
             [&](const wire::SerialBlocks& news) {
                 for (const wire::Checkpoint& block : news.blocks) {
                     keep_block_of(block);

@@ -63,6 +63,8 @@ struct WiredSide::Parts {
     /// Returns false if the client has no right to ask this.
     bool on_client_message(Instant now, Clients::Client& client, wire::ToGateway& message);
     void on_hello(Instant now, Clients::Client& client, const wire::Hello& hello);
+    /// Tells a client that `lacks_valves` where they stand, with their fences and watchdogs.
+    void recall_valves(Instant now, Clients::Client& client);
     void on_interests(Instant now, const Clients::Client& client, const wire::Interests& news);
     void on_command(Instant now, const Clients::Client& client, const wire::Command& command);
     void send_pulse(Instant now, const Clients::Client& client, const std::string& not_ready);
@@ -90,7 +92,8 @@ struct WiredSide::Parts {
     Clients clients;
     HistoryScanner scanner{log, stores, clock, clients, to_clients};
     CarriedCommands carried;
-    FailSafeKeeper fail_safes{{config, clock, replicator, last_arrivals, clients, to_clients, ports.mesh}};
+    ValveMemory valves;
+    FailSafeKeeper fail_safes{{config, clock, replicator, valves, clients, ports.mesh}};
     OwnerBook owners{[this](LinkId link, const wire::Owners& news) { to_clients.send(link, news); }};
     AccessControl access{{clients, directory, owners, ring, clock, audit, std::bind_front(&Parts::on_interests, this)}};
     CheckpointKeeper checkpoints;

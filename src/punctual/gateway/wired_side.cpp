@@ -45,6 +45,7 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
       repair(config, log, ring, stores, clock, counters),
       clients(to_clients, [this](Instant at, const Peer& client,
                                  const std::string& why) { audit.refuse(at, client.name, "turned away: " + why); }),
+      valves(now, notes_at_start, ports.store, {log, directory, clock, clients}),
       checkpoints(config, notes_at_start, {log, directory, serial_blocks, stores, ring, clients, owners, to_clients}),
       quorum(ring, [this] { return checkpoints.whole(); }),
       lists({directory, ring, quorum, clients, audit, to_peers, std::bind_front(&Parts::spread_directory, this),
@@ -120,6 +121,7 @@ void WiredSide::Parts::tick(Instant now) {
     boots.tick(now);
     serial_blocks.save_some();
     checkpoints.tick();
+    valves.tick(now);
     if (now >= share_at) share_blocks(now);
 
     for (const LinkId link : clients.take_expired(now)) ports.wire.close(link);
@@ -216,7 +218,10 @@ void WiredSide::Parts::on_synced(Instant now, const BatchId& batch, BatchLog::So
 
 void WiredSide::Parts::on_safe(Instant now, const std::vector<Arrival>& arrivals) {
     clients.deliver(now, arrivals);
-    for (const Arrival& arrival : arrivals) last_arrivals.add(arrival);
+    for (const Arrival& arrival : arrivals) {
+        last_arrivals.add(arrival);
+        valves.add(arrival);
+    }
 }
 
 void WiredSide::Parts::spread_directory(Instant now) {

@@ -1,6 +1,7 @@
 #include "punctual/page/live_source.hpp"
 
 #include "punctual/scenario/status_rows.hpp"
+#include "punctual/values/payload_format.hpp"
 
 namespace punctual::page {
 namespace {
@@ -8,6 +9,8 @@ namespace {
 constexpr std::size_t most_waiting = 100'000;
 /// A shorter pause is too brief to hide a change of a gateway's state.
 constexpr Duration blinding_pause = 1s;
+/// A receipt or a report may be on its way for this long.
+constexpr Duration news_of_a_valve = 1s;
 
 }  // namespace
 
@@ -33,7 +36,10 @@ void LiveSource::on_directory(const Directory& directory) {
         if (plant) source_.plant = std::move(*plant);
     }
     const auto before = std::exchange(flows_, {});
-    for (std::size_t i = 0; i < flows.size(); ++i) flows_[flows[i].spec.id] = {i};
+    for (std::size_t i = 0; i < flows.size(); ++i) {
+        const auto old = before.find(flows[i].spec.id);
+        flows_[flows[i].spec.id] = {.place = i, .told = old != before.end() ? old->second.told : std::nullopt};
+    }
     for (const FlowEntry& flow : flows) {
         if (!before.contains(flow.spec.id)) LiveSource::on_status(port_.status(flow.spec.id));
         port_.open(flow.spec.id);
@@ -74,10 +80,10 @@ void LiveSource::note_paths() {
     source_.board.advance(now);
     add_waiting();
     if (source_.board.forget_removed()) ++source_.moves;
-    for (const auto& [id, watched] : flows_) {
+    for (auto& [id, watched] : flows_) {
         const FlowStatus status = port_.status(id);
         source_.board.add_path(watched.place, path_row(status, now), status.commands_per_second.value_or(0));
-        if (source_.fail_safes.contains(id)) source_.fail_safes[id].holds = status.fail_safe.has_value();
+        review_valve(watched, status);
     }
     for (const GatewayStatus& gateway : port_.gateways()) source_.board.add_load(gateway.gateway, now, gateway.load);
 }
@@ -121,25 +127,60 @@ void LiveSource::add_waiting() {
     waiting_links_.clear();
 }
 
-void LiveSource::on_status(const FlowStatus& status) {
-    const auto found = flows_.find(status.flow);
-    if (found == flows_.end()) return;
+report::Change LiveSource::change_of(const FlowStatus& status) const {
     StatusRow row = status_row(status, since_start(std::max(status.since, started_)));
     // To an observer this cause means that a valve has no controller. One that has had none has not been asked for.
     if (status.cause == Cause::other_controller) {
         row.cause = "no_controller";
         if (status.state == FlowState::refused) row.state = name(FlowState::pending);
     }
+    report::Change change = report::change_of(row);
+    // A valve that has never been commanded, and that no controller has, is not in service yet.
+    const bool is_off_command = status.fail_safe
+                                    ? status.watchdog_ran_out || status.state == FlowState::admitted
+                                    : status.watchdog_ran_out.value_or(never) <= port_.now() - news_of_a_valve;
+    if (change.is_mark() || !is_off_command) return change;
+
+    std::string reason = "it has confirmed no command for its watchdog's time, so it has probably failed safe";
+    if (status.fail_safe) {
+        const PayloadFormat format = format_of(port_.directory(), status.flow);
+        const std::vector<double> numbers = format.unpack(status.fail_safe->payload).numbers;
+        reason = "it had no command in time, and failed safe" + (numbers.empty() ? "" : " to " + format.text(numbers));
+    }
+    reason +=
+        status.state == FlowState::admitted ? ": see why its controller sends none" : ": start a controller for it";
+    return {change.at, report::State::degraded, std::string(name(FlowState::degraded)), std::move(reason),
+            status.fail_safe ? "failed_safe" : "watchdog_ran_out"};
+}
+
+void LiveSource::on_status(const FlowStatus& status) {
+    const auto found = flows_.find(status.flow);
+    if (found == flows_.end()) return;
     const std::scoped_lock lock(source_.mutex);
-    source_.board.add_change(found->second.place, report::change_of(row));
+    Watched& flow = found->second;
+    if (source_.board.directory().flows[flow.place].spec.direction == Direction::down) flow.told = status;
+    source_.board.add_change(flow.place, change_of(status));
+}
+
+void LiveSource::review_valve(Watched& valve, const FlowStatus& present) {
+    if (!valve.told) return;
+    if (const auto actions = source_.fail_safes.find(present.flow); actions != source_.fail_safes.end())
+        actions->second.holds = present.fail_safe.has_value();
+    valve.told->fail_safe = present.fail_safe;
+    valve.told->watchdog_ran_out = present.watchdog_ran_out;
+    report::Change change = change_of(*valve.told);
+    if (change.cause == source_.board.changes(valve.place).back().cause) return;
+    change.at = since_start(port_.now());
+    source_.board.add_change(valve.place, std::move(change));
 }
 
 void LiveSource::on_failed_safe(const FailSafe& action) {
     const std::scoped_lock lock(source_.mutex);
-    auto& [last, holds] = source_.fail_safes[action.flow];
-    holds = port_.status(action.flow).fail_safe.has_value();
+    std::deque<FailSafe>& last = source_.fail_safes[action.flow].last;
     if (last.size() == FailSafes::most) last.pop_front();
     last.push_back(action);
+    if (const auto found = flows_.find(action.flow); found != flows_.end())
+        review_valve(found->second, port_.status(action.flow));
 }
 
 void LiveSource::on_gateway(const GatewayStatus& status) {

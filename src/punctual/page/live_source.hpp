@@ -33,6 +33,7 @@ private:
         std::size_t place = 0;
         std::optional<Serial> last_serial;
         Instant last_sent;
+        std::optional<FlowStatus> told;  ///< A valve's, by the last `on_status`.
     };
 
     struct Seen {
@@ -49,6 +50,10 @@ private:
     void on_gateway(const GatewayStatus& status) override;
     void on_failed_safe(const FailSafe& action) override;
     void on_directory(const Directory& directory) override;
+    /// A flow's state for the board. A valve that stands at no command is degraded, whatever its promise.
+    [[nodiscard]] report::Change change_of(const FlowStatus& status) const;
+    /// With the source's mutex held. No status says that a valve has failed safe, or has obeyed a command again.
+    void review_valve(Watched& valve, const FlowStatus& present);
     /// With the source's mutex held.
     void add_waiting();
     [[nodiscard]] TrueTime since_start(Instant instant) const { return TrueTime{instant - started_}; }

@@ -93,7 +93,7 @@ py::object to_python(const NamedStatus& named) {
     return record("FlowStatus")(
         named.flow, name(status.state), name(status.cause), text(status.reason), seconds(status.deadline), status.q,
         status.bound ? py::cast(seconds(*status.bound)) : py::none(), status.hops, status.budget_left, status.in_charge,
-        status.can_command(), status.fail_safe.has_value());
+        status.can_command(), status.fail_safe.has_value(), status.watchdog_ran_out.has_value());
 }
 
 py::object to_python(const NamedGateway& named) {

@@ -27,6 +27,8 @@ inline std::string_view cause_title(std::string_view cause) {
         Entry{"on_trial", "on trial"},
         Entry{"boot_counter", "boot counter gone back"},
         Entry{"no_controller", "no controller in charge"},
+        Entry{"failed_safe", "valve in fail-safe"},
+        Entry{"watchdog_ran_out", "valve's position unknown"},
         Entry{"slow_disk", "slow disks"},
         Entry{"gateway_lost", "a gateway's outage"},
         Entry{"several", "several causes"},

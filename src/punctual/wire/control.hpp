@@ -325,9 +325,11 @@ struct HistoryRow {
 /// Valves' fail-safe actions, which are on two disks.
 struct FailSafes {
     std::vector<HistoryRow> rows;
-    /// It answers a `Hello`, with each valve's last action and the serial and time of its last receipt.
+    /// The rows are valves' last receipts and last few actions, which the client may have missed. They answer a
+    /// `Hello`, and come again after new lists, and after a time in which the client was sent no evidence.
     bool recalled = false;
-    static auto fields(auto& self) { return std::tie(self.rows, self.recalled); }
+    std::vector<Duration> ages;  ///< Of the recalled rows, in their order. Gateways of 0.4.0 give none.
+    static auto fields(auto& self) { return std::tie(self.rows, self.recalled, self.ages); }
 };
 
 /// Changes of status and outcomes of commands, to be kept like readings. Sent to one gateway, and again to

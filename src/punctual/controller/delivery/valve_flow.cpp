@@ -4,6 +4,7 @@
 
 #include "punctual/controller/explain/hearsay.hpp"
 #include "punctual/controller/history/plant_date.hpp"
+#include "punctual/core/instrument.hpp"
 #include "punctual/core/valve_verdict.hpp"
 
 namespace punctual::control {
@@ -166,16 +167,25 @@ bool ValveFlow::in_doubt(const Sent& next) const {
            next.issued > last_confirmed_issued_ + valve_memory || next.issued > oldest.issued + doubtful_receipt;
 }
 
-void ValveFlow::on_confirmed(Serial serial, const ConfirmedCommand& command) {
-    charge_.on_serial(serial + 1);
-    if (serial <= last_obeyed_serial_) return;
-    last_obeyed_serial_ = serial;
-    last_obeyed_ = command;
+void ValveFlow::on_recalled(const wire::HistoryRow& row, Instant happened) {
+    if (row.kind == RowKind::fail_safe) return state_.on_recalled_action(around().now, row, happened);
+    charge_.on_serial(row.serial + 1);
+    state_.on_recalled_receipt(row, happened);
+}
+
+void ValveFlow::describe(FlowStatus& status) const {
+    const Duration by_row = listed_watchdog_ > 0us ? listed_watchdog_ : default_watchdog(listed());
+    state_.describe(status, around().now, spec().deadline, watchdog_.reported().value_or(by_row));
 }
 
 void ValveFlow::on_arrival(Address /*gateway*/, const Arrival& receipt) {
     heard(receipt.sent_after);
-    on_confirmed(receipt.serial, {receipt.payload, std::min(receipt.sent_after, around().now)});
+    charge_.on_serial(receipt.serial + 1);
+    state_.on_receipt({.serial = receipt.serial,
+                       .at = around().time_of_day(receipt.sent_after),
+                       .uncertainty = receipt.uncertainty,
+                       .payload = receipt.payload},
+                      std::min(receipt.sent_after, around().now));
     const auto found = std::partition_point(sent_.begin(), sent_.end(),
                                             [&](const Sent& sent) { return sent.serial < receipt.serial; });
     if (found == sent_.end() || found->serial != receipt.serial || found->outcome || found->payload != receipt.payload)
@@ -224,7 +234,7 @@ void ValveFlow::on_answer(const Proof& answer) {
 void ValveFlow::on_replaced() {
     Flow::on_replaced();
     watchdog_.forget();
-    last_obeyed_.reset();
+    state_.on_replaced();
     routes_ = {};
 }
 
@@ -367,6 +377,9 @@ std::optional<std::string> ValveFlow::rivals_obstacle(const FlowSpec& wanted) co
 void ValveFlow::settle(Lookout& lookout) {
     // Gateways let no command live longer than the deadline in the lists.
     trips_ = watchdog_.is_too_short(lookout, listed());
+    for (FailSafe& action :
+         state_.take_news(lookout, spec().deadline, is_open() ? std::optional(opened()) : std::nullopt))
+        around().notices.emplace_back(std::move(action));
     hand_over_again(lookout);
     for (auto waiting = awaiting_votes_.begin(); waiting != awaiting_votes_.end();) {
         if (!lookout.passed(receipt_due(*waiting))) {
@@ -466,7 +479,7 @@ void ValveFlow::review_charge(Lookout& lookout) {
         charge_.release();
     }
     if (std::exchange(told_in_charge_, charge_.held()) != charge_.held()) {
-        around().notices.emplace_back(ChargeChange{spec().id, charge_.held(), last_obeyed_});
+        around().notices.emplace_back(ChargeChange{spec().id, charge_.held()});
         gain_untold_ = charge_.held() && !expected;
     }
 }

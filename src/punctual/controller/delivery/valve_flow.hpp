@@ -5,6 +5,7 @@
 #include "punctual/controller/delivery/charge.hpp"
 #include "punctual/controller/delivery/downlink_lease.hpp"
 #include "punctual/controller/delivery/routes_down.hpp"
+#include "punctual/controller/delivery/valve_state.hpp"
 #include "punctual/controller/delivery/watchdog_news.hpp"
 #include "punctual/controller/flow.hpp"
 #include "punctual/controller/promise/miss_window.hpp"
@@ -35,8 +36,13 @@ public:
     void on_checkpoint(const wire::Checkpoint& checkpoint) override;
     void on_route(Address gateway, const wire::RouteDown& route) { routes_.on_route(around().now, gateway, route); }
     void on_fence(Serial next_serial) { charge_.on_serial(next_serial); }
-    /// The valve has sent a receipt for this command of any controller.
-    void on_confirmed(Serial serial, const ConfirmedCommand& command);
+    /// A gateway remembers this receipt, for a command of any controller, or this fail-safe action.
+    void on_recalled(const wire::HistoryRow& row, Instant happened);
+    void on_action(const wire::HistoryRow& action) { state_.on_action(around().now, action); }
+    /// Call it before a closed valve is opened.
+    void on_opening() { state_.on_open(); }
+    /// The row's. Zero for the default.
+    void set_listed_watchdog(Duration watchdog) { listed_watchdog_ = watchdog; }
     void on_owner(const wire::Owner& owner) { charge_.on_owner(owner); }
     void on_watchdog(Instant at, Duration watchdog) { watchdog_.on_report(at, watchdog); }
     void on_replaced() override;
@@ -47,6 +53,8 @@ public:
     /// Nothing unless this controller is in charge.
     [[nodiscard]] std::optional<wire::Claim> claim() const;
     [[nodiscard]] FlowStatus status() const override;
+    /// See `ValveState::describe`.
+    void describe(FlowStatus& status) const;
     /// Why the controller that has admitted it can't have this <D, q>, if that is another one. Nothing if it is too
     /// soon to tell.
     [[nodiscard]] std::optional<std::string> rivals_obstacle(const FlowSpec& wanted) const;
@@ -142,8 +150,8 @@ private:
     std::deque<Sent> sent_;             ///< From the oldest that has not ended, by serial.
     FadingRate sent_rate_{3s};
     Serial last_confirmed_ = 0;
-    Serial last_obeyed_serial_ = 0;
-    std::optional<ConfirmedCommand> last_obeyed_;  ///< Of any controller's commands.
+    ValveState state_;
+    Duration listed_watchdog_{};
     Instant readable_again_ = long_ago;  ///< When `unreadable_` ended, unless the flow has been admitted since.
     Instant last_issued_ = long_ago;
     Instant last_missed_issued_ = long_ago;

@@ -328,7 +328,12 @@ class Page {
   drawChosenFlow() {
     const flow = this.plant.flows[this.flow];
     find("flow-chart", HTMLElement).hidden = !flow;
-    showValues(flow && this.series.name === flow.name ? this.series.instrument : undefined, this.seriesAskedAt);
+    const { started_ms, step_s } = this.plant;
+    showValues(
+      flow && this.series.name === flow.name ? this.series.instrument : undefined,
+      this.seriesAskedAt,
+      this.step === null || started_ms === null ? null : started_ms + 1000 * step_s * (this.moment.step + 1),
+    );
     if (!flow) {
       setText("flow-name", this.unlisted ? `The plant has no flow ${this.unlisted}` : "No flow matches");
       setText("flow-note", "");

@@ -66,6 +66,8 @@ class FlowStatus:
     can_command: bool
     failed_safe: bool = False
     """The valve has reported a `FailSafe`, and has obeyed no command since."""
+    watchdog_ran_out: bool = False
+    """The valve is no longer at its last confirmed command. Unless it has `failed_safe`, its position is unknown."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -89,7 +91,7 @@ class ChargeChange:
     flow: str
     in_charge: bool
     last_confirmed: ConfirmedCommand | None = None
-    """Go on from this, so as not to step the valve. None if that has failed safe since, or if it is not known."""
+    """Go on from this, so as not to step the valve. None if its watchdog has run out since, or if it is not known."""
 
 
 @dataclass(frozen=True, slots=True)

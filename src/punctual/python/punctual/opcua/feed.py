@@ -96,5 +96,4 @@ class Feed:
 def _sample_of(reading: Reading, tag: Tag) -> Sample:
     sampled = time.monotonic() - reading.age
     quality = "fault" if reading.fault else "good" if reading.state == "admitted" else "degraded"
-    period, deadline = tag.flow.period, tag.flow.deadline
-    return Sample(reading.values, reading.time, quality, sampled + period + deadline, sampled + 3 * period + deadline)
+    return Sample(reading.values, reading.time, quality, *tag.ends_of(sampled))

@@ -45,6 +45,7 @@ class Sample:
     quality: str  # While it is fresh.
     stale_at: float = NEVER
     lost_at: float = NEVER
+    watchdog_at: float = NEVER  # From then on a command is not its valve's position, though writes go on.
 
 
 NOTHING = Sample({}, None, "none")
@@ -60,13 +61,17 @@ class Tag:
 
     def code(self) -> int:
         sample, now = self.sample, time.monotonic()
-        if now >= sample.lost_at:
+        if now >= min(sample.lost_at, sample.watchdog_at):
             return CODES["lost"]
         if now >= sample.stale_at and sample.quality != "fault":
             return CODES["stale"]
         if sample.quality == "good" and (self.status is None or self.status.state != "admitted"):
             return CODES["degraded"]
         return CODES[sample.quality]
+
+    def ends_of(self, sent: float) -> tuple[float, float]:
+        """When the last message, if it was sent then, turns stale, and when it is lost."""
+        return sent + self.flow.period + self.flow.deadline, sent + 3 * self.flow.period + self.flow.deadline
 
     def read(self, variable: Variable) -> ua.DataValue:
         return data_value(variable, self.sample.values, self.code(), self.sample.time)

@@ -96,9 +96,14 @@ class Writer:
             return int(Codes.BadOutOfRange)
         except (CommandError, ConnectionError):
             return int(Codes.BadNoCommunication)
-        due = time.monotonic() + (tag.flow.watchdog or 0)
+        now = time.monotonic()
+        due = now + (tag.flow.watchdog or 0)
         hold.until = due + RELEASE_DELAY_S
-        hold.unconfirmed.append((command, Sample(values, datetime.now(UTC), "good", due, due + RELEASE_DELAY_S)))
+        # A valve may keep its receipts for longer than a period, so writes that come in time keep earlier ones fresh.
+        for earlier in [hold.shown, *(sample for _, sample in hold.unconfirmed)]:
+            if earlier and now < earlier.stale_at:
+                earlier.stale_at, earlier.lost_at = tag.ends_of(now)
+        hold.unconfirmed.append((command, Sample(values, datetime.now(UTC), "good", *tag.ends_of(now), due)))
         return int(Codes.GoodCompletesAsynchronously)
 
     async def review(self) -> None:

@@ -1,0 +1,141 @@
+#include "punctual/gateway/valve_memory.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "punctual/wire/fail_safe_rows.hpp"
+
+namespace punctual {
+namespace {
+
+constexpr const char* valves_note = "valves";
+constexpr std::size_t most_actions_recalled = 8;
+// A start reads the rows of up to twice this time again.
+constexpr Duration valves_note_gap = 5s;
+// Without a note, or after a repair, that is all that a start waits for: 16 MiB.
+constexpr std::size_t most_segments_reread = 64;
+// By then the gateway that heard a copy's original has it on two disks, and has told its own clients.
+constexpr Duration copy_settles = 1s;
+// A valve that has been sent nothing for this long may have failed safe, though another disk has the action.
+constexpr Duration pause_in_receipts = 2s;
+
+struct ValvesNote {
+    LogPosition complete_to = 0;
+    std::vector<wire::HistoryRow> rows;
+    static auto fields(auto& self) { return std::tie(self.complete_to, self.rows); }
+};
+
+}  // namespace
+
+ValveMemory::ValveMemory(Instant now, const Notes& found, Store& store, const Ports& ports)
+    : ports_(ports), save_at_(now + valves_note_gap), last_end_(ports.log.end()) {
+    const ValvesNote note = find_note<ValvesNote>(found, valves_note).value_or(ValvesNote{});
+    for (const wire::HistoryRow& row : note.rows) keep({row, now});
+    saved_to_ = note.complete_to <= last_end_ ? note.complete_to : 0;
+    if (!lists_valves()) return;
+    std::optional<BatchLog::Extent> segment = ports_.log.last_below({});
+    for (std::size_t read = 0; segment && segment->to > saved_to_ && read < most_segments_reread; ++read) {
+        for (const StoreEntry& entry : store.read_now({std::max(segment->from, saved_to_), segment->to}))
+            for_each_batch(entry.bytes, [&](const wire::Batch& batch) { add_old(now, batch); });
+        segment = ports_.log.last_below(segment->from);
+    }
+}
+
+bool ValveMemory::is_valve(FlowId flow) const {
+    const FlowSpec* listed = ports_.directory.find(flow);
+    return listed != nullptr && listed->direction == Direction::down;
+}
+
+bool ValveMemory::lists_valves() const {
+    return std::ranges::any_of(ports_.directory.directory().flows,
+                               [](const FlowEntry& flow) { return flow.spec.direction == Direction::down; });
+}
+
+Duration ValveMemory::age_by_date(Instant now, const wire::HistoryRow& row) const {
+    const UtcTime date = row.kind == wire::RowKind::fail_safe ? row.at + row.uncertainty : row.at;
+    return std::clamp<Duration>(ports_.clock.utc(now) - date, 0us, std::chrono::years{20});
+}
+
+void ValveMemory::add(const Arrival& arrival) {
+    if (!is_valve(arrival.flow)) return;
+    const wire::HistoryRow row{.flow = arrival.flow,
+                               .serial = arrival.serial,
+                               .at = ports_.clock.utc(arrival.sent_after),
+                               .uncertainty = arrival.uncertainty,
+                               .payload = arrival.payload};
+    keep({row, arrival.sent_after, true});
+}
+
+void ValveMemory::add(Instant now, const wire::HistoryRow& action) {
+    keep({action, now - age_by_date(now, action), true});
+}
+
+void ValveMemory::add_rows(Instant now, const wire::Batch& batch, bool are_fresh) {
+    for_each_row(batch, [&](const BatchRow& each) {
+        if (each.kind != wire::RowKind::fail_safe && (each.kind != wire::RowKind::arrival || !is_valve(each.flow)))
+            return;
+        const wire::HistoryRow row = each.whole(batch);
+        if (keep({row, are_fresh ? now - age_by_date(now, row) : now, are_fresh}) && are_fresh)
+            pass_on_at_.try_emplace(row.flow, now + copy_settles);
+    });
+}
+
+bool ValveMemory::keep(Kept kept) {
+    auto& [receipt, actions] = valves_[kept.row.flow];
+    if (kept.row.kind != wire::RowKind::fail_safe) {
+        if (receipt && receipt->row.serial >= kept.row.serial) return false;
+        const bool follows_pause = !receipt || kept.row.at > receipt->row.at + pause_in_receipts ||
+                                   (!actions.empty() && actions.back().row.at > receipt->row.at);
+        receipt = std::move(kept);
+        return follows_pause;
+    }
+    if (std::ranges::any_of(actions, [&](const Kept& known) { return known.row.serial == kept.row.serial; }))
+        return false;
+    const auto later =
+        std::ranges::find_if(actions, [&](const Kept& known) { return wire::supersedes(known.row, kept.row); });
+    actions.insert(later, std::move(kept));
+    if (actions.size() > most_actions_recalled) actions.erase(actions.begin());
+    return true;
+}
+
+void ValveMemory::add_to(wire::FailSafes& known, Instant now, const Valve& valve) const {
+    const auto add_row = [&](const Kept& kept) {
+        known.rows.push_back(kept.row);
+        known.ages.push_back(std::max(now - kept.happened, kept.is_timed ? 0us : age_by_date(now, kept.row)));
+    };
+    if (valve.receipt) add_row(*valve.receipt);
+    std::ranges::for_each(valve.actions, add_row);
+}
+
+wire::FailSafes ValveMemory::recall(Instant now) const {
+    wire::FailSafes known{.recalled = true};
+    for (const auto& [flow, valve] : valves_) {
+        if (is_valve(flow)) add_to(known, now, valve);
+    }
+    return known;
+}
+
+void ValveMemory::tick(Instant now) {
+    wire::FailSafes copied{.recalled = true};
+    std::erase_if(pass_on_at_, [&](const auto& each) {
+        if (now >= each.second) add_to(copied, now, valves_.at(each.first));
+        return now >= each.second;
+    });
+    if (!copied.rows.empty()) ports_.clients.pass_on(now, copied);
+    if (now < save_at_) return;
+    save_at_ = now + valves_note_gap;
+    // This gateway's own rows are in the log before they are on two disks, and so before they are known here.
+    save(std::exchange(last_end_, ports_.log.end()));
+}
+
+void ValveMemory::save(LogPosition complete_to) {
+    if (valves_.empty() || std::exchange(saved_to_, complete_to) == complete_to) return;
+    ValvesNote note{complete_to};
+    for (const Valve& valve : valves_ | std::views::values) {
+        if (valve.receipt) note.rows.push_back(valve.receipt->row);
+        if (!valve.actions.empty()) note.rows.push_back(valve.actions.back().row);
+    }
+    ports_.log.set_passing_note(valves_note, to_note(note));
+}
+
+}  // namespace punctual
