@@ -37,6 +37,10 @@ with punctual.connect(state / "clients/operator", role="primary") as plant, plan
     step_s = plant.flow("PT-101.PV").period
     reset = 0.0
     for reading in plant.readings():
+        # A failed transmitter's number means nothing. Without commands, the valve's watchdog takes over.
+        if reading.quality not in ("good", "degraded"):
+            print(f"the reading is of no use: {reading.fault or reading.quality}", flush=True)
+            continue
         error = SETPOINT - reading.value
         reset = min(max(reset + GAIN * error * step_s / RESET_S, 0), 100)
         valve.send(min(max(GAIN * error + reset, 0), 100))

@@ -50,6 +50,9 @@ class Instruments(ServingTest):
         self.assertRegex(self.call(PROGRAMS / "instrument_batch", self.state / "clients/operator"),
                          r"flow=5 kg/s, total=1\d kg, empty=false\n$")
         self.assertEqual([skid.stdout.readline(), skid.stdout.readline()], ["open\n", "shut\n"])
+        self.assertEqual(self.history("XV.OUT", "--kind", "receipts")[-1]["values"], "false")
+        self.punctual("send", "XV.OUT", "true")
+        self.assertEqual([skid.stdout.readline(), skid.stdout.readline()], ["open\n", "shut\n"])
         shut_at = time.time()
         last = self.history("XV.OUT", "--kind", "receipts")[-1]
         self.assertEqual((last["value"], last["values"]), ("1", "true"))
