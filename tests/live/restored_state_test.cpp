@@ -14,6 +14,7 @@
 #include "punctual/live/provisioning/original.hpp"
 #include "punctual/live/provisioning/plant_numbers.hpp"
 #include "punctual/live/provisioning/provision.hpp"
+#include "punctual/live/provisioning/record_watch.hpp"
 #include "punctual/live/provisioning/renewal_record.hpp"
 #include "punctual/live/provisioning/revoked_list.hpp"
 #include "punctual/live/provisioning/started_settings.hpp"
@@ -313,7 +314,7 @@ TEST_F(RestoredState, UsesNoBootCountAgainHoweverManyAKilledRunHadUsed) {
     const Path copy = outside_copy(state, "boots", "").value();
     const std::string before = net::read_file(copy);
     host::BootCounterFile(counter).write(500);
-    for (const BootCountWatch watch(state, nodes, 1ms); net::read_file(copy) == before;) std::this_thread::yield();
+    for (const RecordWatch watch(state, nodes, 1ms); net::read_file(copy) == before;) std::this_thread::yield();
     restore();
     advance_boot_counts(state, nodes);
     EXPECT_GT(host::read_boot_count(counter), 500);
@@ -339,10 +340,33 @@ TEST_F(RestoredState, SkipsNoBootCountAfterAKillAlone) {
     const Path copy = outside_copy(state, "boots", "").value();
     // Files are dated by a coarse clock. A copy that got the counter's own date would be waited for in vain.
     std::this_thread::sleep_for(50ms);
-    for (const BootCountWatch watch(state, nodes, 1ms); last_write_time(copy) <= last_write_time(counter);)
+    for (const RecordWatch watch(state, nodes, 1ms); last_write_time(copy) <= last_write_time(counter);)
         std::this_thread::yield();
     advance_boot_counts(state, nodes);
     EXPECT_EQ(host::read_boot_count(counter), 5);
+}
+
+TEST_F(CopiedState, ThatIsADrillLeavesTheRealBootCountsAlone) {
+    const std::vector<DeviceEntry>& nodes = plant.directory.devices;
+    const StateFolder original = state;
+    const auto counter = [&] { return host::boot_counter_path(state.devices(), nodes.back().address); };
+    copy_to("copy");
+    net::write_private_file(state.root / drill_file, "");
+    host::BootCounterFile(counter()).write(500);
+    advance_boot_counts(state, nodes);
+    note_boot_counts(state, nodes);
+    state = original;
+    advance_boot_counts(state, nodes);
+    EXPECT_EQ(host::read_boot_count(counter()), 0);
+}
+
+TEST_F(RestoredState, KnowsANameThatWasRevokedInAGatewaysFolderDuringARunThatWasKilled) {
+    add_revoked(state.gateway("GW-1") / revoked_file, {"dcs"});
+    const auto end = std::chrono::steady_clock::now() + 30s;
+    for (const RecordWatch watch(state, {}, 1ms); revoked_clients({backup}).empty();)
+        ASSERT_LT(std::chrono::steady_clock::now(), end);
+    restore();
+    EXPECT_THAT(revoked_clients(state), testing::ElementsAre("dcs"));
 }
 
 TEST_F(RestoredState, RevokesAClientThatItHasNoFolderOf) {

@@ -106,7 +106,17 @@ class AllGatewaysRestored(SpreadTest):
         for name in GATEWAYS:
             self.machine(f"gateways/{name}/drill").touch()
             self.start_gateway(name)
-        eventually(self.readings)
+        # The real plant's air, devices and clients would have nothing to do with them.
+        client = self.copy("clients/operator")
+        (client / "drill").touch()
+        air = shutil.copytree(self.state / "air", self.scratch / "air")
+        devices = shutil.copytree(self.state / "devices", self.scratch / "devices")
+        self.finish(self.air, interrupt=True)
+        for folder in air, devices:
+            (folder / "drill").touch()
+        self.start("air", self.plant, "--folder", air)
+        self.start("devices", devices)
+        eventually(lambda: self.readings("--access", client))
         self.stop_gateways(*GATEWAYS)
         for name in GATEWAYS:
             self.machine(f"gateways/{name}/drill").unlink()

@@ -108,6 +108,19 @@ class Backups(SpreadTest):
         self.assertEqual([row["value"] for row in self.attempt("history", "PV-1.OUT", "--kind", "commands")], [7])
         self.punctual("history")
 
+    def test_a_backup_has_scenarios_a_trace_beside_the_plant_and_a_file_whose_name_is_not_utf_8(self) -> None:
+        (self.scratch / "noise.txt").write_text("-98\n" * 1000)
+        (self.plant / "plant.toml").write_text('[radio]\nnoise_trace = "../noise.txt"\n')
+        (self.plant / "scenarios").mkdir()
+        (self.plant / "scenarios/calm.toml").write_text("duration_s = 10\n")
+        (self.plant / os.fsdecode(b"\xdcbersicht.txt")).write_text("a note")
+        self.finish(self.run_plant(), interrupt=True)
+        self.punctual("backup", "saved")
+        (self.scratch / "noise.txt").unlink()
+        self.punctual("restore", "saved", "copy", "--drill", "--state", "drill")
+        self.assertEqual((self.scratch / "copy/%DCbersicht.txt").read_text(), "a note")
+        self.assertTrue((self.scratch / "copy/scenarios/calm.toml").exists())
+
     def test_a_stopped_plant_is_saved_and_no_damaged_backup_or_later_history_is_written_over(self) -> None:
         run = self.run_plant()
         until, rows, _ = self.make_a_past()

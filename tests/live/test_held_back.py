@@ -85,6 +85,22 @@ class HeldBack(ServingTest):
         apply.wait()
         self.assertIn("in force on GW-1, GW-2, O'Neill", self.punctual("apply", self.plant, "--watch", "6"))
 
+    def test_a_drill_has_ports_of_its_own_for_a_gateway_that_the_files_lack(self) -> None:
+        run = self.run_plant()
+        (self.plant / "devices.csv").write_text(DEVICES.replace("GW-3", "GW-4"))
+        apply = self.start("apply", self.plant)
+        assert apply.stdout
+        self.assertTrue(any("has no vote" in line for line in apply.stdout))
+        apply.kill()
+        apply.wait()
+        self.start("backup", self.scratch / "saved").wait()
+        self.punctual("restore", "saved", "copy", "--drill", "--state", "drill")
+        real, drill = (tomllib.loads((state / "addresses.toml").read_text())["gateways"]
+                       for state in (self.state, self.scratch / "drill"))
+        self.assertIn("GW-3", drill)
+        self.assertFalse(set(real.values()) & set(drill.values()))
+        self.finish(run, interrupt=True)
+
     def test_folders_from_before_two_gateways_were_replaced_still_serve(self) -> None:
         gateways = self.deploy()
         self.start("devices", self.state / "devices")

@@ -93,6 +93,18 @@ TEST_F(Tls, TurnsAwayACredentialThatAClientIssued) {
     EXPECT_EQ(call(issue(authority, gateway), self_promoted).seen_by_listener, std::nullopt);
 }
 
+TEST_F(Tls, JoinsADrillOnlyToADrill) {
+    for (const Identity& holder :
+         {reader, Identity{"GW-2", Rights::gateway}, Identity{"devices", Rights::device_host}}) {
+        for (const auto& [listens, calls] : {std::pair(true, true), {true, false}, {false, true}}) {
+            const Outcome outcome = call({.pem = issue(authority, gateway).pem, .is_drill = listens},
+                                         {.pem = issue(authority, holder).pem, .is_drill = calls});
+            EXPECT_EQ(outcome.seen_by_listener.has_value(), listens == calls) << holder.name;
+            EXPECT_EQ(outcome.failure.find("drill") == std::string::npos, listens == calls) << outcome.failure;
+        }
+    }
+}
+
 TEST_F(Tls, WillNotTalkToAnotherPlantsGateway) {
     EXPECT_THAT(call(issue(make_authority(), gateway), issue(authority, reader)).failure,
                 testing::HasSubstr("another plant"));

@@ -27,6 +27,13 @@ TEST_F(PlantCopy, KeepsTheByteOrderMark) {
     EXPECT_EQ(std::string(std::istreambuf_iterator(copy), {}), devices + "RP-1,repeater,1,2\n");
 }
 
+TEST_F(PlantCopy, IsNotKeptUnlessItLoadsAsMeant) {
+    Plant grown = load_plant(folder);
+    grown.directory.flows.front().spec.priority = 0;
+    EXPECT_THROW(copy_plant(folder, {}, grown, out.path()), BadInput);
+    EXPECT_TRUE(is_empty(out.path()));
+}
+
 TEST_F(PlantCopy, KeepsALinkThatLeadsNowhereAndFollowsTheOthers) {
     fs::create_directory(folder / "notes");
     fs::create_symlink("gone.pdf", folder / "notes/drawing.pdf");

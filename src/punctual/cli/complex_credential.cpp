@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "punctual/gateway/revocations.hpp"
 #include "punctual/live/provisioning/complex_folder.hpp"
 #include "punctual/live/provisioning/consult.hpp"
 #include "punctual/live/provisioning/plant_numbers.hpp"
@@ -72,27 +73,38 @@ std::vector<AreaGrant> grants_of(const std::vector<LiveArea>& areas, std::span<c
     return grants;
 }
 
-/// An end that is given as a span comes out later each time, so the first one stands.
-void require_same_rights(const live::Path& folder, Permit wanted) {
-    const Permit held = net::identity_of(client::read_access(folder).credential).permit();
-    if (held.until && wanted.until) wanted.until = held.until;
-    if (held != wanted)
-        throw BadInput(
-            fmt::format("that client exists already, in {}, with other rights: {}", folder.string(), to_text(held)));
+void require_same_rights(const live::Path& folder, const Permit& wanted) {
+    Permit held = net::identity_of(client::read_access(folder).credential).permit();
+    if (held == wanted) return;
+    std::string text =
+        fmt::format("that client exists already, in {}, with other rights: {}", folder.string(), to_text(held));
+    // A span ends later each time that it is given.
+    if (const auto end = std::exchange(held.until, wanted.until); end && held == wanted)
+        text +=
+            fmt::format(". To keep that end, give --until {}. For another, issue another name", to_the_second(*end));
+    throw BadInput(text);
+}
+
+/// The complex's own state folder, which has its clients' folders.
+live::StateFolder top_of(const LivePlantOptions& options) {
+    const auto named = options.named_state();
+    return named ? live::StateFolder{*named} : live::usual_state_folder(options.plant().value());
 }
 
 live::Path gather(const LivePlantOptions& options, const std::string& name, const std::vector<AreaGrant>& grants) {
-    const auto named = options.named_state();
-    const live::StateFolder top = named ? live::StateFolder{*named} : live::usual_state_folder(options.plant().value());
-    Complex gathered{options.complex().value().name};
+    const live::Path folder = top_of(options).client(name);
+    std::vector<std::string_view> areas;
     for (const AreaGrant& grant : grants) {
-        const live::Path copy = top.client(name) / gathered.areas.emplace_back(Area{grant.area}).name;
+        const live::Path own = live::find_client(grant.state, name).value();
+        const live::Path copy = folder / areas.emplace_back(grant.area);
         net::make_private_folder(copy);
-        for (const std::string_view file : {client::addresses_file, client::credential_file})
-            net::write_private_file(copy / file, net::read_file(live::find_client(grant.state, name).value() / file));
+        for (const std::string_view file : {client::drill_file, client::addresses_file, client::credential_file}) {
+            exists(own / file) ? net::write_private_file(copy / file, net::read_file(own / file))
+                               : void(remove(copy / file));
+        }
     }
-    live::list_areas(top.client(name), gathered);
-    return top.client(name);
+    net::write_private_file(folder / complex_file, complex_text(options.complex().value().name, areas));
+    return folder;
 }
 
 }  // namespace
@@ -115,9 +127,29 @@ ExitStatus issue_for_complex(const LivePlantOptions& complex, const Permit& perm
         });
         task.areas.push_back(grant.area);
     }
+    // An area that was started by itself is not listed there yet, and a revocation may go by that list.
+    if (const auto state = complex.named_state()) live::list_areas(*state, complex.complex().value());
     const ExitStatus status = task.run();
     if (status == ExitStatus::ok) fmt::print("{}\n", gather(complex, name, grants).string());
     return status;
+}
+
+std::vector<std::string> other_areas_of_client(const LivePlantOptions& complex, const std::string& name) {
+    std::vector<std::string> others;
+    const live::StateFolder top = top_of(complex);
+    const std::vector<LiveArea> areas = complex.areas();
+    std::error_code none;
+    for (const live::Path& client : std::filesystem::directory_iterator(top.clients(), none)) {
+        if (revoked_name(client.filename()) != revoked_name(name)) continue;
+        for (const live::Path& folder : std::filesystem::directory_iterator(client, none)) {
+            const live::Path file = folder / client::credential_file;
+            const auto is_its_plant = [&](const LiveArea& area) {
+                return area.name == folder.filename() || live::has_issued(area.plant.state(), {net::read_file(file)});
+            };
+            if (exists(file) && std::ranges::none_of(areas, is_its_plant)) others.push_back(folder.filename());
+        }
+    }
+    return others;
 }
 
 bool has_client(const std::vector<LiveArea>& areas, const std::string& name) {

@@ -13,6 +13,9 @@ using PermitCheck = std::function<Permit(Permit, const live::StateFolder&)>;
 /// leaves out the areas that have none of them. A client that an area has already, with the same rights, is kept.
 ExitStatus issue_for_complex(const LivePlantOptions& complex, const Permit& permit, const PermitCheck& check);
 
+/// The areas for which that client was issued, and which the complex as it is named now lacks.
+std::vector<std::string> other_areas_of_client(const LivePlantOptions& complex, const std::string& name);
+
 /// Whether any area's state folder has a client of that name.
 bool has_client(const std::vector<LiveArea>& areas, const std::string& name);
 

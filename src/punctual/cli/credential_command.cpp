@@ -46,6 +46,15 @@ UtcTime end_at(const std::string& text) {
     return std::chrono::ceil<std::chrono::seconds>(*end);
 }
 
+/// The one plant that runs may be one area of several, or not the one that is meant.
+void refuse_namesakes(const live::StateFolder& running, const std::string& name) {
+    for (const live::StateFolder& other : live::lasting_state_folders()) {
+        if (other.root == running.root || !live::find_client(other, name)) continue;
+        throw BadInput(fmt::format("{} has a client {}, and is not running: name the folder of a plant or a complex",
+                                   other.root.string(), shown(name)));
+    }
+}
+
 class CredentialCommand final : public Command {
 public:
     void declare(Arguments& arguments) override {
@@ -72,16 +81,24 @@ public:
             throw BadInput("give one name or --list: punctual credential [PLANT] NAME");
         if ((revoke_ || list_) && (permit_ != Permit{} || until_ || (revoke_ && list_)))
             throw BadInput("--revoke and --list take no other option. To change a client's rights, issue another");
+        if (until_) permit_.until = end_at(*until_);
         if (!plant_.complex()) return run_on(plant_);
-        if (!revoke_ && !list_)
-            return issue_for_complex(plant_, permit_, std::bind_front(&CredentialCommand::checked, this));
+        if (!revoke_ && !list_) return issue_for_complex(plant_, permit_, checked);
         const std::vector<LiveArea> areas = plant_.areas();
         is_known_elsewhere_ = revoke_ && has_client(areas, words.front());
         SideBySide task = on_each(areas, [this](const LiveArea& area) { return run_on(area.plant); });
         task.on_output = [&](std::size_t area, std::string_view text) {
             fmt::print("Area {}\n{}", areas[area].name, text);
         };
-        return task.run();
+        const ExitStatus status = task.run();
+        if (!revoke_ || status != ExitStatus::ok) return status;
+        const std::vector<std::string> others = other_areas_of_client(plant_, words.front());
+        if (others.empty()) return status;
+        fmt::print(stderr,
+                   "Not revoked in {}, where it was issued too, and which this complex.toml does not list. Unless that "
+                   "is gone for good, revoke it there: name the area's folder.\n",
+                   fmt::join(others, ", "));
+        return ExitStatus::broken;
     }
 
 private:
@@ -90,6 +107,7 @@ private:
         live::require_provisioned(state);
         if (list_) return list(state);
         const std::string name = plant.words().front();
+        if (revoke_ && !plant.is_named()) refuse_namesakes(state, name);
         if (revoke_) return revoke(state, name);
         fmt::print("{}\n", live::issue_client(state, name, checked(permit_, state)).string());
         if (live::life_of_new_certificate(state) <= 0s) {
@@ -100,14 +118,13 @@ private:
         return ExitStatus::ok;
     }
 
-    [[nodiscard]] Permit checked(Permit permit, const live::StateFolder& state) const {
+    static Permit checked(Permit permit, const live::StateFolder& state) {
         permit.may_command |= permit.may_take_over;
         if (permit.may_configure && !permit.only.empty())
             throw BadInput("--configure can't go with --only: a change of the lists can move any flow into a loop");
         if (permit.only.size() > most_names)
             throw BadInput(fmt::format("--only takes {} names at most: name loops, not flows", most_names));
         if (!permit.only.empty()) spell_as_listed(permit.only, live::known_numbering(state).directory);
-        if (until_) permit.until = end_at(*until_);
         return permit;
     }
 
@@ -144,7 +161,7 @@ private:
                 fmt::join(gateways.silent, ", "), (state.root / live::revoked_file).string());
             return ExitStatus::broken;
         }
-        fmt::print("Revoked.\n");
+        fmt::print("Revoked{}.\n", live::is_drill(state) ? " in this drill, and not in the real plant" : "");
         for (const std::string& gateway : gateways.silent) {
             fmt::print("{} has not confirmed it. If it runs cut off, it still obeys a commander that is connected.\n",
                        gateway);

@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "punctual/live/provisioning/origin.hpp"
+#include "punctual/live/provisioning/provision.hpp"
 #include "punctual/net/credential_file.hpp"
 #include "punctual/net/files.hpp"
 #include "punctual/plant/plant.hpp"
@@ -50,6 +51,10 @@ client::Access operators_access(const live::StateFolder& state) {
     return access;
 }
 
+bool is_of_plant(const client::Access& access, const live::StateFolder& state) {
+    return access.credential.is_drill == live::is_drill(state) && live::has_issued(state, access.credential);
+}
+
 }  // namespace
 
 std::optional<live::Path> LivePlantOptions::from_environment(const char* variable) {
@@ -74,6 +79,7 @@ void LivePlantOptions::declare_state(Arguments& arguments) {
 }
 
 void LivePlantOptions::declare_access(Arguments& arguments) {
+    takes_access_ = true;
     arguments
         .add("--access", access_,
              "A client's folder from `punctual credential`, for a plant on any machine. Default: $PUNCTUAL_ACCESS")
@@ -82,8 +88,11 @@ void LivePlantOptions::declare_access(Arguments& arguments) {
 
 bool LivePlantOptions::names_plant() const {
     std::error_code unreadable;
-    return !plant_ && !words_.empty() &&
-           (exists(live::Path(words_.front()) / "plant.toml", unreadable) || is_complex(words_.front()));
+    if (!names_plant_) {
+        names_plant_ = !plant_ && !words_.empty() &&
+                       (exists(live::Path(words_.front()) / "plant.toml", unreadable) || is_complex(words_.front()));
+    }
+    return *names_plant_;
 }
 
 std::vector<std::string> LivePlantOptions::words() const {
@@ -99,7 +108,17 @@ live::StateFolder LivePlantOptions::state() const {
         const live::StateFolder around{weakly_canonical(*access_ / "../..")};
         if (plant() && live::has_origin(around, plant().value())) return existing_state(around.root);
     }
-    return find_state("name its state folder with --state. A client's folder lacks the keys that this command needs");
+    constexpr std::string_view advice =
+        "name its state folder with --state. A client's folder lacks the keys that this command needs";
+    if (is_named() || !usual_access_) return find_state(advice);
+    if (is_complex(*usual_access_)) {
+        throw BadInput(fmt::format("PUNCTUAL_ACCESS is {}, which need not have every area: name the complex, or {}",
+                                   usual_access_->string(), advice));
+    }
+    live::StateFolder running = find_state(advice);
+    if (is_of_plant(client::read_access(*usual_access_), running)) return running;
+    throw BadInput(fmt::format("PUNCTUAL_ACCESS is {}, which is not of the plant that runs here: name a plant, or {}",
+                               usual_access_->string(), advice));
 }
 
 live::StateFolder LivePlantOptions::find_state(std::string_view advice) const {
@@ -135,7 +154,7 @@ client::Access LivePlantOptions::access(Use use) const {
     }
     const live::StateFolder named = state();
     if (client::read_addresses(named.root / client::addresses_file).gateways == access.addresses.gateways &&
-        net::of_one_plant(access.credential, {net::read_file(named.air() / client::credential_file)}))
+        is_of_plant(access, named))
         return access;
     throw BadInput(
         fmt::format("PUNCTUAL_ACCESS is {}, which leads to other gateways than those of {}: unset it, or name the "
@@ -145,7 +164,7 @@ client::Access LivePlantOptions::access(Use use) const {
 
 std::optional<Complex> LivePlantOptions::complex() const {
     // In the order in which they decide which plant is meant.
-    for (const auto& folder : {plant(), access_, state_, usual_access_, usual_state_}) {
+    for (const auto& folder : {plant(), access_, state_, takes_access_ ? usual_access_ : std::nullopt, usual_state_}) {
         if (folder) return is_complex(*folder) ? std::optional(read_complex(*folder)) : std::nullopt;
     }
     return std::nullopt;

@@ -19,10 +19,14 @@ public:
     void declare_access(Arguments& arguments);
     /// These two are for a command that declares its own positional arguments.
     void declare_state(Arguments& arguments);
-    void choose_plant(const std::filesystem::path& folder) { words_ = {folder}; }
+    void choose_plant(const std::filesystem::path& folder) {
+        words_ = {folder};
+        names_plant_.reset();
+    }
     void choose_words(std::vector<std::string> words) {
         plant_ = plant();
         words_ = std::move(words);
+        names_plant_ = false;
     }
     /// For a client that takes no words: [PLANT] [--state DIR] [--access DIR].
     void declare_alone(Arguments& arguments);
@@ -32,6 +36,8 @@ public:
     [[nodiscard]] std::optional<std::filesystem::path> plant() const;
     /// Whether --state or --access was given.
     [[nodiscard]] bool has_options() const { return state_ || access_; }
+    /// False if `state` is merely that of the one plant that runs here.
+    [[nodiscard]] bool is_named() const { return plant() || named_state(); }
     /// For a command that needs the plant's keys. A client's folder leads to them only while it lies among them.
     [[nodiscard]] live::StateFolder state() const;
     [[nodiscard]] client::Access access(Use use) const;
@@ -54,6 +60,8 @@ private:
 
     std::optional<std::filesystem::path> plant_;
     std::string area_;
+    mutable std::optional<bool> names_plant_;  ///< Settled once, since a command may make the folder that it is given.
+    bool takes_access_ = false;  ///< Otherwise the command needs keys, and no client's folder says which areas it has.
     std::vector<std::string> words_;
     std::optional<std::filesystem::path> state_;
     std::optional<std::filesystem::path> access_;

@@ -6,6 +6,7 @@
 #include "punctual/cli/complex_options.hpp"
 #include "punctual/cli/live_options.hpp"
 #include "punctual/live/bench/run.hpp"
+#include "punctual/live/provisioning/running_elsewhere.hpp"
 
 namespace punctual::cli {
 namespace {
@@ -73,7 +74,7 @@ private:
             const AreaRun& own = areas.runs[area];
             options_ = own.options;
             settings_ = settings[area];
-            return is_left_alone() ? ExitStatus::ok : run_plant(own.plant, own.scenario);
+            return is_left_alone(own.plant) ? ExitStatus::ok : run_plant(own.plant, own.scenario);
         });
         nlohmann::ordered_json reports{{"name", areas.complex.name}, {"areas", nlohmann::ordered_json::object()}};
         task.on_output = [&](std::size_t area, std::string_view report) {
@@ -86,14 +87,18 @@ private:
     }
 
     /// An area of a complex is, if `--without AREA:` names it or it runs already. So a plant joins without a stop.
-    [[nodiscard]] bool is_left_alone() const {
+    [[nodiscard]] bool is_left_alone(const Plant& plant) const {
         if (std::ranges::count(settings_.elsewhere, "") > 0) return true;
         if (options_.scenario_file) return false;
         const auto state =
             settings_.state ? live::StateFolder{*settings_.state} : live::usual_state_folder(options_.plant.folder);
-        if (!live::is_running(state)) return false;
-        fmt::print(stderr, "it is running already, and is left as it is\n");
-        return true;
+        if (live::goes_on_running(state)) {
+            fmt::print(stderr, "it is running already, and is left as it is\n");
+            return true;
+        }
+        const std::string sign = live::runs_elsewhere(settings_, state, plant.directory);
+        if (!sign.empty()) fmt::print(stderr, "it is running elsewhere, and is left as it is: {}\n", sign);
+        return !sign.empty();
     }
 
     ExitStatus run_plant(const Plant& plant, const Scenario& scenario) {

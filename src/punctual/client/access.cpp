@@ -38,13 +38,13 @@ Addresses addresses_in(const toml::table& table, const Place& place) {
     return addresses;
 }
 
-/// Gateways' and clients' folders are two levels down in the state folder, which has its own addresses.
+/// A part's folder is one or two levels down in the state folder, which has its own addresses.
 bool is_drill(const std::filesystem::path& folder) {
     std::error_code unreadable;
     const auto is_marked = [&](const std::filesystem::path& top) {
         return is_regular_file(top / drill_file, unreadable) && exists(top / addresses_file, unreadable);
     };
-    return is_marked(folder) || is_marked(folder / "../..");
+    return is_marked(folder) || is_marked(folder / "..") || is_marked(folder / "../..");
 }
 
 }  // namespace

@@ -42,12 +42,26 @@ int turn_index() {
 }
 
 /// Suspends a handshake that may wait, before any of its cryptography.
-int await_turn(SSL* session, int* /*alert*/, void* /*context*/) {
+int await_turn(SSL* session) {
     const unsigned char* name = nullptr;
     std::size_t size = 0;
     const bool may_wait = SSL_client_hello_get0_ext(session, TLSEXT_TYPE_server_name, &name, &size) == 1;
     return may_wait && SSL_get_ex_data(session, turn_index()) == nullptr ? SSL_CLIENT_HELLO_RETRY
                                                                          : SSL_CLIENT_HELLO_SUCCESS;
+}
+
+/// Turns a drill's caller away from a real listener, and a real caller from a drill's.
+template <bool IsDrill>
+int on_hello(SSL* session, int* alert, void* /*context*/) {
+    constexpr std::size_t length_bytes = 2;
+    const unsigned char* offer = nullptr;
+    std::size_t size = 0;
+    SSL_client_hello_get0_ext(session, TLSEXT_TYPE_application_layer_protocol_negotiation, &offer, &size);
+    const bool is_drill =
+        size > length_bytes && std::ranges::equal(std::span(offer, size).subspan(length_bytes), drill_protocol);
+    if (is_drill == IsDrill) return await_turn(session);
+    *alert = SSL_AD_NO_APPLICATION_PROTOCOL;
+    return SSL_CLIENT_HELLO_ERROR;
 }
 
 int take_drill_protocol(SSL* /*link*/, const unsigned char** taken, unsigned char* taken_size,
@@ -58,12 +72,17 @@ int take_drill_protocol(SSL* /*link*/, const unsigned char** taken, unsigned cha
     return SSL_TLSEXT_ERR_OK;
 }
 
-/// Whether this end is a drill's, and the other a real gateway. The handshake must have come to its certificate.
-bool leaves_drill(Stream& stream, const Credential& own, const Identity& peer) {
+/// Whether this end is a drill's, and has called a real part of a release up to 0.4.0, which takes any caller.
+bool leaves_drill(Stream& stream, const Credential& own) {
     const unsigned char* protocol = nullptr;
     unsigned size = 0;
     SSL_get0_alpn_selected(stream.native_handle(), &protocol, &size);
-    return own.is_drill && peer.rights == Rights::gateway && size == 0;
+    return own.is_drill && size == 0;
+}
+
+const char* across_drill(const Credential& own) {
+    return own.is_drill ? "it is not part of this drill, whatever its certificate: its folder has no file named drill"
+                        : "it is a drill, and takes no certificate from a real plant's folder";
 }
 
 /// Makes the sessions of one listener or connector, each with the credential as it then is.
@@ -99,7 +118,7 @@ private:
             loaded &= SSL_CTX_set_alpn_protos(native, drill_protocol.data(), drill_protocol.size()) == 0;
             SSL_CTX_set_alpn_select_cb(native, take_drill_protocol, nullptr);
         }
-        SSL_CTX_set_client_hello_cb(native, await_turn, nullptr);
+        SSL_CTX_set_client_hello_cb(native, credential.is_drill ? on_hello<true> : on_hello<false>, nullptr);
         require_openssl(loaded, "loading a credential");
         context_.set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
         credential_ = credential;
@@ -123,12 +142,15 @@ void close(Stream& stream) {
     stream.lowest_layer().close(ignored);
 }
 
-/// Call it on the thread on which the handshake has just failed. Empty if the caller has only hung up.
+/// Call it on the thread on which the handshake has just failed. Empty if the caller has only hung up, or if
+/// just one end is a drill's, since neither plant is to take notice of the other.
 std::string why_refused(const SSL* session) {
     if (const long result = SSL_get_verify_result(session); result != X509_V_OK)
         return X509_verify_cert_error_string(result);
     const char* reason = ERR_reason_error_string(ERR_peek_error());
-    return reason == nullptr || ERR_GET_REASON(ERR_peek_error()) == SSL_R_UNEXPECTED_EOF_WHILE_READING ? "" : reason;
+    const int code = ERR_GET_REASON(ERR_peek_error());
+    const bool is_harmless = code == SSL_R_UNEXPECTED_EOF_WHILE_READING || code == SSL_R_CALLBACK_FAILED;
+    return reason == nullptr || is_harmless ? "" : reason;
 }
 
 /// A gateway's loop has radios to serve, so it only waits for callers' sockets. Worker threads do the handshakes'
@@ -218,8 +240,7 @@ private:
         if (on_refusal_ && !caller->refusal.empty()) on_refusal_(caller->address, caller->refusal);
         if (caller->outcome != SSL_ERROR_NONE) return;
         const auto stream = std::make_shared<Stream>(std::move(caller->socket), caller->session.release());
-        std::unique_ptr<Link> link = tls_link(stream, caller->shown);
-        if (!leaves_drill(*stream, caller->shown, link->peer().value())) on_accept_(std::move(link));
+        on_accept_(tls_link(stream, caller->shown));
     }
 
     Loop& loop_;
@@ -294,6 +315,9 @@ private:
             return trusted && is_expected(X509_STORE_CTX_get0_cert(chain.native_handle()));
         });
         stream_->async_handshake(Stream::client, [self = shared_from_this()](std::error_code error) {
+            if (self->on_connect_ && error.category() == asio::error::get_ssl_category() &&
+                ERR_GET_REASON(error.value()) == SSL_R_TLSV1_ALERT_NO_APPLICATION_PROTOCOL)
+                return self->fail(across_drill(self->shown_));
             if (self->trusts_peer() && self->goes_on(error)) self->finish();
         });
     }
@@ -305,10 +329,8 @@ private:
             if (!peer.is_same_holder(expected_)) {
                 distrust_ =
                     fmt::format("answered by {} {} instead of {}", name(peer.rights), peer.name, expected_.name);
-            } else if (leaves_drill(*stream_, shown_, peer)) {
-                distrust_ =
-                    "its certificate is the plant's, but it is not part of this drill: its folder has no file named "
-                    "drill";
+            } else if (leaves_drill(*stream_, shown_)) {
+                distrust_ = across_drill(shown_);
             } else {
                 return true;
             }

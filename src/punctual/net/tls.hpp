@@ -7,8 +7,8 @@
 
 // Links between machines: TLS 1.3 over TCP, where each end shows a certificate from the plant's authority.
 //
-// A drill may know the real plant's addresses. So it calls no gateway that is not a drill too, and its own gateways
-// take no call from one.
+// A drill has the real plant's certificates, and may have its addresses. So a handshake succeeds only if both ends are
+// a drill's, or neither is.
 namespace punctual::net {
 
 class HostAddresses;

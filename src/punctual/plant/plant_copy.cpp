@@ -5,6 +5,8 @@
 #include <fstream>
 #include <sstream>
 
+#include "punctual/plant/read_back.hpp"
+#include "punctual/plant/settings.hpp"
 #include "punctual/plant/settings_table.hpp"
 #include "punctual/plant/sheet.hpp"
 
@@ -37,6 +39,12 @@ std::string devices_text(const fs::path& file, const Plant& grown, std::size_t f
     return text;
 }
 
+void write_plant_toml(const fs::path& folder, const toml::table& settings) {
+    std::ostringstream text;
+    text << settings << '\n';
+    replace_text(folder / "plant.toml", text.str());
+}
+
 void write_settings(const fs::path& from, const std::vector<std::string>& overrides, const Plant& given,
                     const Plant& grown, const fs::path& to) {
     const toml::table original = settings_table(from, {});
@@ -47,10 +55,7 @@ void write_settings(const fs::path& from, const std::vector<std::string>& overri
     for (const auto& [key, trace] : {std::pair{"links", given.radio.links}, {"noise_trace", given.radio.noise_trace}}) {
         if (trace && !is_within(*trace, from)) set(key, fs::canonical(*trace).string());
     }
-    if (settings == original) return;
-    std::ostringstream text;
-    text << settings << '\n';
-    replace_text(to / "plant.toml", text.str());
+    if (settings != original) write_plant_toml(to, settings);
 }
 
 /// Links are followed, so that the copy stands alone. One that leads nowhere stays a link.
@@ -91,6 +96,29 @@ void check_copy_target(const fs::path& from, const fs::path& to) try {
     throw BadInput(fmt::format("{}: {}", to.string(), error.code().message()));
 }
 
+void add_traces(const fs::path& from, const std::vector<std::string>& overrides, const fs::path& to) {
+    const Plant plant = load_plant(from, overrides);
+    const toml::table original = settings_table(from, {});
+    toml::table settings = original;
+    toml::table in_force = settings_table(from, overrides);
+    for (const auto& [key, trace] : {std::pair{"links", plant.radio.links}, {"noise_trace", plant.radio.noise_trace}}) {
+        if (!trace) continue;
+        const std::string named = radio_table(in_force)[key].value_or("");
+        fs::path inner = named;
+        if (inner.is_absolute() || std::ranges::count(inner, "..") > 0) {
+            if (original["radio"][key].value<std::string>() != named)
+                throw BadInput(fmt::format("--set names the trace {}, which is outside the plant's folder", named));
+            inner = fs::path("traces") / key / inner.filename();
+            radio_table(settings).insert_or_assign(key, inner.string());
+        }
+        fs::create_directories((to / inner).parent_path());
+        if (fs::copy_file(*trace, to / inner, fs::copy_options::skip_existing))
+            fs::permissions(to / inner, fs::perms::owner_read | fs::perms::owner_write);
+    }
+    if (settings != original) write_plant_toml(to, settings);
+    read_back(to, overrides, {plant, setting_values(from, overrides)});
+}
+
 void copy_plant(const fs::path& from, const std::vector<std::string>& overrides, const Plant& grown,
                 const fs::path& to) try {
     check_copy_target(from, to);
@@ -100,6 +128,14 @@ void copy_plant(const fs::path& from, const std::vector<std::string>& overrides,
         replace_text(to / "devices.csv", devices_text(from / "devices.csv", grown, had));
     write_settings(from, overrides, given, grown, to);
     fs::remove(to / load_limits_file);
+    MeantPlant meant{grown, setting_values(from, overrides)};
+    meant.settings["radio.gateway_radios"] = std::to_string(grown.radio.gateway_radios);
+    try {
+        read_back(to, {}, meant);
+    } catch (const BadInput&) {
+        for (const fs::path& entry : std::vector<fs::path>(fs::directory_iterator(to), {})) fs::remove_all(entry);
+        throw;
+    }
 } catch (const fs::filesystem_error& error) {
     const std::string also = error.path2().empty() ? "" : " to " + error.path2().string();
     throw BadInput(fmt::format("{}{}: {}", error.path1().string(), also, error.code().message()));

@@ -8,7 +8,9 @@
 
 #include "punctual/plant/complex.hpp"
 #include "punctual/plant/plant_copy.hpp"
+#include "punctual/plant/read_back.hpp"
 #include "punctual/plant/scenario.hpp"
+#include "punctual/plant/settings.hpp"
 #include "punctual/plant/settings_table.hpp"
 #include "punctual/plant/sheet.hpp"
 
@@ -94,6 +96,7 @@ public:
     PartWriter(const fs::path& from, const std::vector<std::string>& overrides, const Plant& plant)
         : plant_(plant),
           settings_(settings_table(from, overrides)),
+          values_(setting_values(from, overrides)),
           devices_(from / "devices.csv", {.required = {"device", "role"}, .most_rows = limits::devices}),
           flows_(from / "flows.csv", {.required = {"flow", "device", "direction", "period_ms", "deadline_ms", "q"},
                                       .most_rows = limits::flows}) {
@@ -123,22 +126,27 @@ public:
             return has_device(number(plant_.directory.flows[flow].spec.device));
         };
         create_directories(folder / "scenarios");
-        write_plant_toml(folder, area);
+        constexpr std::size_t networks = 65'535;
+        const auto network = static_cast<std::int64_t>((plant_.radio.network.value_or(0) + area) % networks);
+        write_plant_toml(folder, network);
         replace_text(folder / "devices.csv", devices_.with(has_device));
         replace_text(folder / "flows.csv", flows_.with(has_flow));
-        const Plant part = load_part(folder);
-        for (const auto& [name, scenario] : scenarios_)
+        MeantPlant meant{plant_, values_, has_device};
+        meant.settings["name"] = folder.filename();
+        meant.settings["radio.network"] = std::to_string(network);
+        const Plant part = read_back(folder, {}, meant);
+        for (const auto& [name, scenario] : scenarios_) {
             replace_text(folder / "scenarios" / name, scenario_text_for(scenario, part.directory));
+            load_scenario(folder / "scenarios" / name, part);
+        }
     }
 
 private:
-    void write_plant_toml(const fs::path& folder, std::size_t area) const {
-        constexpr std::size_t networks = 65'535;
+    void write_plant_toml(const fs::path& folder, std::int64_t network) const {
         toml::table settings = settings_;
         settings.insert_or_assign("name", folder.filename().string());
         toml::table& radio = radio_table(settings);
-        radio.insert_or_assign("network",
-                               static_cast<std::int64_t>((plant_.radio.network.value_or(0) + area) % networks));
+        radio.insert_or_assign("network", network);
         for (const auto& [key, trace] :
              {std::pair{"links", plant_.radio.links}, {"noise_trace", plant_.radio.noise_trace}}) {
             if (!trace) continue;
@@ -148,35 +156,9 @@ private:
         replace_text(folder / "plant.toml", toml_text(settings));
     }
 
-    /// Whether 1,000 is one or a thousand is settled by a list's other cells, which may now be in another area.
-    [[nodiscard]] Plant load_part(const fs::path& folder) const {
-        Plant part = load_plant(folder);
-        NameIndex devices;
-        NameIndex flows;
-        for (const DeviceEntry& device : plant_.directory.devices) devices.add(device.name);
-        for (const FlowEntry& flow : plant_.directory.flows) flows.add(flow.name);
-        const auto refuse = [&](std::string_view file, std::string_view name) {
-            throw BadInput(
-                fmt::format("{}: the row of {} reads otherwise without the rows of other areas; write its "
-                            "numbers with a decimal point and no thousands' mark",
-                            file, shown(name)));
-        };
-        for (std::size_t i = 0; i < part.positions.size(); ++i) {
-            const std::string& name = part.directory.devices[i].name;
-            if (part.positions[i] != plant_.positions[devices.find(name).value()]) refuse("devices.csv", name);
-        }
-        for (const FlowEntry& flow : part.directory.flows) {
-            const auto numbers = [](const FlowSpec& spec) {
-                return std::tuple(spec.period, spec.min_period, spec.deadline, spec.q);
-            };
-            if (numbers(flow.spec) != numbers(plant_.directory.flows[flows.find(flow.name).value()].spec))
-                refuse("flows.csv", flow.name);
-        }
-        return part;
-    }
-
     const Plant& plant_;
     toml::table settings_;
+    std::map<std::string, std::string> values_;
     ListText devices_;
     ListText flows_;
     std::map<fs::path, toml::table> scenarios_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <boost/locale/encoding_utf.hpp>
 
 #include "punctual/live/backup/fetch_stores.hpp"
 #include "punctual/live/gateway/restored_file.hpp"
@@ -12,6 +13,7 @@
 #include "punctual/live/provisioning/provision.hpp"
 #include "punctual/live/provisioning/revoked_list.hpp"
 #include "punctual/live/provisioning/started_settings.hpp"
+#include "punctual/plant/plant_copy.hpp"
 
 namespace punctual::live {
 namespace {
@@ -42,18 +44,25 @@ void copy_state(const StateFolder& state, const StateFolder& copy) {
     }
 }
 
-/// Those at the top of the folder, and any traces within it. Returns why they can't be loaded, or nothing.
+/// The manifest is JSON, which has only UTF-8. Other names are written as in a URL.
+Path name_in_backup(const Path& file) {
+    const std::string name = file.filename();
+    if (boost::locale::conv::utf_to_utf<char>(name) == name) return file.filename();
+    std::string escaped;
+    for (const unsigned char byte : name) escaped += fmt::format(fmt::runtime(byte < 0x80 ? "{:c}" : "%{:02X}"), byte);
+    return escaped;
+}
+
+/// Those at the top of the folder, its scenarios and its traces. Returns why the copy is not the plant, or nothing.
 std::string copy_plant_files(const Path& from, const std::vector<std::string>& overrides, const Path& to) {
-    for (const fs::directory_entry& entry : fs::directory_iterator(from)) {
-        if (entry.is_regular_file()) copy_private_file(entry, to / entry.path().filename());
+    for (const Path part : {"", "scenarios"}) {
+        if (!is_directory(from / part)) continue;
+        for (const fs::directory_entry& entry : fs::directory_iterator(from / part)) {
+            if (entry.is_regular_file()) copy_private_file(entry, to / part / name_in_backup(entry));
+        }
     }
     try {
-        const RadioSettings radio = load_plant(from, overrides).radio;
-        for (const auto& trace : {radio.links, radio.noise_trace}) {
-            const Path inner = trace.value_or(from).lexically_normal().lexically_relative(from.lexically_normal());
-            if (inner.has_parent_path() && *inner.begin() != ".." && !exists(to / inner))
-                copy_private_file(from / inner, to / inner);
-        }
+        add_traces(from, overrides, to);
         return {};
     } catch (const BadInput& error) {
         return error.what();

@@ -19,6 +19,7 @@
 #include "punctual/live/provisioning/plant_numbers.hpp"
 #include "punctual/live/provisioning/provision.hpp"
 #include "punctual/live/provisioning/revoked_list.hpp"
+#include "punctual/live/provisioning/running_elsewhere.hpp"
 #include "punctual/live/provisioning/started_settings.hpp"
 #include "punctual/store/sqlite_disk.hpp"
 #include "punctual/wire/difference.hpp"
@@ -30,29 +31,9 @@ namespace fs = std::filesystem;
 
 /// No node uses up its boot counts faster for long: the busiest gateway takes one in 14 s, and a flow of 1 ms in 16 s.
 constexpr Duration least_time_for_a_count = 10s;
-constexpr Duration time_to_answer = 3s;
 
-/// Two plants with one set of keys would each take the other's work for its own.
-void refuse_running_plant(const StateFolder& saved, const std::optional<client::Addresses>& other) {
-    net::Loop loop;
-    client::Access access = access_with_authority(saved);
-    std::list<net::Connector> connectors;
-    std::list<std::unique_ptr<net::Pending>> calls;
-    std::size_t failed = 0;
-    std::string running;
-    for (const client::Addresses& addresses :
-         {client::Addresses(access.addresses), other.value_or(client::Addresses{})}) {
-        access.addresses = addresses;
-        for (const auto& [name, endpoint] : addresses.gateways) {
-            const auto on_answer = [&, at = fmt::format("{} answers at {}", name, to_string(endpoint))](
-                                       std::unique_ptr<net::Link> link, const std::string& /*failure*/) {
-                link ? void(running = at) : void(++failed);
-            };
-            connectors.push_back(gateway_connector(loop, access, name));
-            calls.push_back(connectors.back()(on_answer));
-        }
-    }
-    loop.run_until([&] { return !running.empty() || failed == calls.size(); }, time_to_answer);
+void refuse_running_plant(const StateFolder& state, const RestoreSettings& settings) {
+    const std::string running = answering_gateway(state, {settings.addresses.value_or(client::Addresses{})});
     if (running.empty()) return;
     throw BadInput(
         fmt::format("the plant still runs: {}. To rehearse, give --drill. A gateway that has lost its disk needs no "
@@ -64,7 +45,8 @@ void refuse_running_plant(const StateFolder& saved, const std::optional<client::
 void copy_part(const RestoreSettings& settings, const Manifest& manifest, const Path& part, const Path& to) {
     for (const auto& [name, crc] : manifest.files) {
         const Path inner = Path(name).lexically_relative(part);
-        if (*inner.begin() != "..") copy_private_file(settings.backup / name, to / inner);
+        if (*inner.begin() != ".." && name != Path(state_in_backup) / drill_file)
+            copy_private_file(settings.backup / name, to / inner);
     }
 }
 
@@ -77,6 +59,8 @@ void add_stores(const RestoreSettings& settings, const Manifest& manifest, const
         throw BadInput(
             fmt::format("{} is in use: name a new folder for the plant, or another with --state", state.root.string()));
     }
+    // The gateways may have moved since the backup.
+    refuse_running_plant(state, settings);
     for (const std::string& gateway : gateway_names(known_numbering(state).directory)) {
         const Path disk = state.gateway(gateway) / disk_folder;
         if (!is_absent_or_empty(disk)) {
@@ -138,6 +122,8 @@ std::vector<std::string> provision_again(const StateFolder& state, const Restore
     note_founded(state);
     const Running running = consult_gateways(state, {plant, addresses, gateway_names(plant.directory), true});
     std::vector<std::string> edits = hold_back(state, running, plant, addresses);
+    // A gateway that was held back has come with its real address.
+    if (settings.is_drill && !settings.addresses) addresses = free_loopback_ports(plant.directory);
     provision(state, plant, addresses);
     close_trial(state);
     for (const Difference& edit : differences(before.directory, plant.directory)) edits.push_back(to_text(edit));
@@ -148,7 +134,10 @@ std::vector<std::string> provision_again(const StateFolder& state, const Restore
 
 Restored restore(const RestoreSettings& settings) {
     const Manifest manifest = open_backup(settings.backup);
-    if (!settings.is_drill) refuse_running_plant({settings.backup / state_in_backup}, settings.addresses);
+    const StateFolder saved{settings.backup / state_in_backup};
+    if (!settings.is_drill && is_drill(saved))
+        throw BadInput(fmt::format("{} is the backup of a drill: give --drill", settings.backup.string()));
+    if (!settings.is_drill) refuse_running_plant(saved, settings);
     Draft draft;
     if (is_absent_or_empty(settings.plant_folder)) {
         draft.add(settings.plant_folder);

@@ -5,6 +5,7 @@
 #include <list>
 #include <nlohmann/json.hpp>
 
+#include "punctual/core/membership.hpp"
 #include "punctual/host/log_line.hpp"
 #include "punctual/live/bench/parts.hpp"
 #include "punctual/live/bench/supervisor.hpp"
@@ -12,8 +13,11 @@
 #include "punctual/live/provisioning/consult.hpp"
 #include "punctual/live/provisioning/held_back.hpp"
 #include "punctual/live/provisioning/origin.hpp"
+#include "punctual/live/provisioning/original.hpp"
 #include "punctual/live/provisioning/provision.hpp"
+#include "punctual/live/provisioning/record_watch.hpp"
 #include "punctual/live/provisioning/revoked_list.hpp"
+#include "punctual/live/provisioning/running_elsewhere.hpp"
 #include "punctual/live/provisioning/started_settings.hpp"
 #include "punctual/record/journal.hpp"
 #include "punctual/store/sqlite_disk.hpp"
@@ -27,7 +31,9 @@ namespace fs = std::filesystem;
 client::Addresses free_addresses(const StateFolder& state, const Directory& directory,
                                  std::list<net::PortReservation>& held) {
     const Path file = state.root / client::addresses_file;
-    client::Addresses last = fs::exists(file) ? client::read_addresses(file) : client::Addresses{};
+    // A copy that has only just been made a drill has the real plant's.
+    const bool has_own = !is_drill(state) || fs::exists(state.client(operator_client) / drill_file);
+    client::Addresses last = has_own && fs::exists(file) ? client::read_addresses(file) : client::Addresses{};
     client::Addresses addresses{held.emplace_back(last.air.value_or(net::Endpoint{}).port).endpoint()};
     for (const DeviceEntry& node : directory.devices) {
         if (node.role == Role::gateway)
@@ -122,10 +128,35 @@ Report service_report(const Plant& plant, const RunFigures& figures, const RunLo
 
 }  // namespace
 
+std::string runs_elsewhere(const RunSettings& settings, const StateFolder& state, const Directory& directory) {
+    const Path file = state.root / client::addresses_file;
+    const std::set<std::string> started = gateways_started_here(settings, directory);
+    if (started.empty() || !fs::exists(file)) return {};
+    std::set<std::string> left_out = gateway_names(directory);
+    std::erase_if(left_out, [&](const std::string& name) { return started.contains(name); });
+    std::vector<client::Addresses> other;
+    if (settings.addresses) other.push_back(client::read_addresses(*settings.addresses));
+    if (const auto original = find_original(state))
+        other.push_back(client::read_addresses(original->root / client::addresses_file));
+    if (const std::string answer = answering_gateway(state, other, left_out); !answer.empty())
+        return answer + ". Stop that gateway first, or leave it out with --without";
+    if (settings.addresses || is_drill(state)) return {};
+    // A machine that does not answer may only be out of reach.
+    for (const auto& [name, endpoint] : client::read_addresses(file).gateways) {
+        if (!started.contains(name) || endpoint.host == net::loopback || fs::exists(state.gateway(name) / disk_folder))
+            continue;
+        return fmt::format("{} was provisioned for {}. To run it here instead, say where with --addresses", name,
+                           to_string(endpoint));
+    }
+    return {};
+}
+
 Report run_plant(const RunSettings& settings, Plant plant, const Scenario& scenario) {
     const std::vector<std::string> absent = absent_gateways(settings, plant.directory);
     const StateLease lease = lease_for(settings);
     const StateFolder& state = lease.folder();
+    if (const std::string sign = runs_elsewhere(settings, state, plant.directory); !sign.empty())
+        throw BadInput(fmt::format("this plant is running elsewhere: {}", sign));
     std::list<net::PortReservation> ports;
     client::Addresses addresses = settings.addresses ? client::read_addresses(*settings.addresses)
                                                      : free_addresses(state, plant.directory, ports);
@@ -133,7 +164,12 @@ Report run_plant(const RunSettings& settings, Plant plant, const Scenario& scena
         consult_gateways(state, {plant, addresses, gateways_started_here(settings, plant.directory), true});
     // A scenario's events and record go by the rows of the files.
     if (!settings.scenario_file) {
+        const std::set<std::string> in_files = gateway_names(plant.directory);
         for (const std::string& held : hold_back(state, running, plant, addresses)) host::log_line(held);
+        if (!settings.addresses && is_drill(state) && gateway_names(plant.directory) != in_files) {
+            ports.clear();
+            addresses = free_addresses(state, plant.directory, ports);
+        }
     }
     provision(state, plant, addresses);
     if (running.gateways.empty()) close_trial(state);
@@ -149,7 +185,7 @@ Report run_plant(const RunSettings& settings, Plant plant, const Scenario& scena
     RunLog log;
     const std::vector<DeviceEntry> nodes = lasting_nodes(settings, plant.directory);
     advance_boot_counts(state, nodes);
-    std::optional<BootCountWatch> watch(std::in_place, state, nodes);
+    std::optional<RecordWatch> watch(std::in_place, state, nodes);
     const RunFigures figures = run_processes(settings, state, plant, scenario, log);
     watch.reset();
     note_boot_counts(state, nodes);

@@ -10,6 +10,7 @@
 #include "punctual/host/boot_counter_file.hpp"
 #include "punctual/host/log_line.hpp"
 #include "punctual/host/setup_file.hpp"
+#include "punctual/live/provisioning/outside_records.hpp"
 
 namespace punctual::live {
 namespace {
@@ -51,7 +52,7 @@ void update_copy(const StateFolder& state, const std::vector<DeviceEntry>& nodes
 bool with_copy(const StateFolder& state, const std::vector<DeviceEntry>& nodes, bool tells_of_failure,
                const auto& work) {
     try {
-        const auto copy = outside_copy(state, "boots", "");
+        const auto copy = record_to_write(state, "boots", "");
         if (copy && !nodes.empty()) work(*copy, Path(*copy) += ".running");
         return true;
     } catch (const std::runtime_error& error) {
@@ -113,13 +114,10 @@ void note_boot_counts(const StateFolder& state, const std::vector<DeviceEntry>& 
     });
 }
 
-BootCountWatch::BootCountWatch(const StateFolder& state, const std::vector<DeviceEntry>& nodes, Duration period)
-    : watching_(std::async(std::launch::async, [=, ended = ended_.get_future()] {
-          const auto note = [&](const Path& copy, const Path& /*running*/) {
-              update_copy(state, with_added(state, nodes), copy, follow);
-          };
-          for (bool works = true; ended.wait_for(period) == std::future_status::timeout;)
-              works = with_copy(state, nodes, works, note);
-      })) {}
+bool follow_boot_counts(const StateFolder& state, const std::vector<DeviceEntry>& nodes, bool tells_of_failure) {
+    return with_copy(state, nodes, tells_of_failure, [&](const Path& copy, const Path& /*running*/) {
+        update_copy(state, with_added(state, nodes), copy, follow);
+    });
+}
 
 }  // namespace punctual::live

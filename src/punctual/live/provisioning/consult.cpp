@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "punctual/core/membership.hpp"
 #include "punctual/gateway/directory_keeper.hpp"
 #include "punctual/gateway/read_quorum.hpp"
 #include "punctual/host/log_line.hpp"
@@ -43,7 +44,9 @@ void note_renewals(const StateFolder& state, const GatewayLists& lists) {
 void note_answers(const StateFolder& state, const GatewayLists& lists) {
     if (!lists.empty()) note_founded(state, lists.gateways());
     note_renewals(state, lists);
-    if (!lists.revoked().empty()) add_revoked(state.root / revoked_file, lists.revoked());
+    if (lists.revoked().empty()) return;
+    add_revoked(state.root / revoked_file, lists.revoked());
+    keep_revoked_copy(state);
 }
 
 Numbering with_lists(const Numbering& known, const GatewayLists& lists) {
@@ -138,6 +141,14 @@ Confirmations spread_revoked(const StateFolder& state) {
         // A gateway that is off never counts, since nothing shows which copy of its folder it will start from.
         result = administrator.revoke(names, *members);
         if (administrator.newest_version() > lists.version()) lists = administrator.read(known);
+    }
+    // One that is being added or removed has no vote, but may have clients.
+    const auto reports = administrator.reports();
+    for (const std::string& gateway : gateway_names(lists.version() > 0 ? lists.directory() : known)) {
+        const bool has_heard = reports.contains(gateway) && std::ranges::includes(reports.at(gateway).revoked, names);
+        if (!has_heard &&
+            std::ranges::count(result.confirmed, gateway) + std::ranges::count(result.silent, gateway) == 0)
+            result.silent.push_back(gateway);
     }
     if (result.by_majority && !result.silent.empty()) std::this_thread::sleep_for(ReadQuorum::lease + beat_period);
     return result;

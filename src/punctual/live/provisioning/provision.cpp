@@ -122,7 +122,7 @@ void follow_drill(const StateFolder& state, const Path& folder) {
 void write_access(const StateFolder& state, const Path& folder, const net::Identity& identity) {
     net::make_private_folder(folder);
     refresh(folder / client::addresses_file, net::read_file(state.root / client::addresses_file));
-    if (identity.rights != net::Rights::air && identity.rights != net::Rights::device_host) follow_drill(state, folder);
+    follow_drill(state, folder);
     // Last, since it is what makes the client exist.
     const Path file = folder / client::credential_file;
     const net::Credential authority{net::read_file(state.authority())};
@@ -179,7 +179,6 @@ void check_client_name(const std::string& name) {
     mistakes.throw_if_any();
 }
 
-/// In any letter case. A full disk may have left a folder without a credential.
 }  // namespace
 
 void provision(const StateFolder& state, Plant& plant, const client::Addresses& addresses, Stores stores,
@@ -250,6 +249,10 @@ bool write_load_limits(const StateFolder& state, const Plant& plant) {
 void require_provisioned(const StateFolder& state) {
     if (fs::exists(state.authority())) return;
     throw BadInput(fmt::format("{} holds no plant's keys: run or provision the plant first", state.root.string()));
+}
+
+bool has_issued(const StateFolder& state, const net::Credential& credential) {
+    return net::of_one_plant(credential, {net::read_file(state.air() / client::credential_file)});
 }
 
 std::optional<Path> find_client(const StateFolder& state, const std::string& name) {

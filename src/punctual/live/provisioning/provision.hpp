@@ -21,6 +21,8 @@ bool write_load_limits(const StateFolder& state, const Plant& plant);
 /// Throws BadInput unless the state folder has a plant's keys.
 void require_provisioned(const StateFolder& state);
 
+/// Whether the credential is of this plant, or of a copy of it.
+bool has_issued(const StateFolder& state, const net::Credential& credential);
 /// The folder of the client that has that name, in any letter case.
 std::optional<Path> find_client(const StateFolder& state, const std::string& name);
 /// Throws BadInput if no client may have that name, as after it was revoked.

@@ -118,17 +118,19 @@ std::set<std::string> revoked_clients(const StateFolder& state) {
     return names;
 }
 
-void keep_revoked_copy(const StateFolder& state) {
+bool keep_revoked_copy(const StateFolder& state, bool tells_of_failure) try {
     const auto copy = record_to_write(state, "revoked", ".txt");
-    try {
-        const std::set<std::string> names = revoked_clients(state);
-        if (!copy || names.empty()) return;
-        net::make_private_folder(copy->parent_path());
-        add_revoked(*copy, names);
-    } catch (const std::runtime_error& error) {
+    const std::set<std::string> names = revoked_clients(state);
+    if (!copy || names.empty()) return true;
+    net::make_private_folder(copy->parent_path());
+    add_revoked(*copy, names);
+    return true;
+} catch (const std::runtime_error& error) {
+    if (tells_of_failure) {
         fmt::print(stderr, "No copy of the revoked names is kept outside the state folder, so back that up again: {}\n",
                    error.what());
     }
+    return false;
 }
 
 }  // namespace punctual::live

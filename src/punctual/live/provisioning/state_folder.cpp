@@ -110,6 +110,7 @@ std::optional<StateFolder> find_state_folder(const std::optional<Path>& plant_fo
     const Path usual = plant_folder ? usual_state_folder(*plant_folder).root : Path();
     std::vector<std::string> running;
     for (const Path& folder : state_folders()) {
+        if (!plant_folder && is_drill({folder})) continue;
         if (folder.native().starts_with(usual.native()) && is_running(folder) == true) running.push_back(folder);
     }
     if (running.size() == 1) return StateFolder{running.front()};
@@ -118,6 +119,16 @@ std::optional<StateFolder> find_state_folder(const std::optional<Path>& plant_fo
     throw BadInput(fmt::format(
         "several plants are running; name the folder of a plant or a complex, or choose one with\n  --state {}",
         fmt::join(running, "\n  --state ")));
+}
+
+std::vector<StateFolder> lasting_state_folders() {
+    std::vector<StateFolder> found;
+    for (const Path& folder : state_folders()) {
+        std::error_code unreadable;
+        if (exists(folder / numbering_file, unreadable) && !is_temporary(folder) && !is_drill({folder}))
+            found.push_back({folder});
+    }
+    return found;
 }
 
 bool is_running(const StateFolder& state) { return is_running(state.root) == true; }

@@ -80,8 +80,10 @@ StateFolder usual_state_folder(const Path& plant_folder);
 
 /// The state of the one plant that is running under $XDG_STATE_HOME/punctual, among those of `plant_folder` if it is
 /// given. Failing that, the usual state of `plant_folder`, whose parts may be running elsewhere. Throws BadInput if
-/// several are running.
+/// several are running. A drill is found only by its `plant_folder`.
 std::optional<StateFolder> find_state_folder(const std::optional<Path>& plant_folder);
+/// The plants' state folders under $XDG_STATE_HOME/punctual, but for those of drills and scenarios.
+std::vector<StateFolder> lasting_state_folders();
 /// Whether a `run` has that folder now.
 bool is_running(const StateFolder& state);
 /// Whether any state of that plant is kept under $XDG_STATE_HOME/punctual.
