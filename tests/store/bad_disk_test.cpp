@@ -1,10 +1,12 @@
 // A gateway's log on a real store, whose file is damaged or whose disk is full.
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sched.h>
 #include <sys/mount.h>
 #include <unistd.h>
 
 #include <fstream>
+#include <future>
 #include <set>
 
 #include "punctual/store/database.hpp"
@@ -212,6 +214,17 @@ protected:
         while (filler << std::string(block_bytes, 'x') << std::flush) continue;
         ASSERT_EQ(fs::space(folder).available, 0);
     }
+    /// The disk then has no blocks for those of the mapped index, as a full Btrfs has none for a page that changes.
+    void take_blocks_of_index(off_t first, off_t count) const {
+        const net::Descriptor index(open((folder / "store.sqlite-shm").c_str(), O_RDWR | O_CLOEXEC));
+        ASSERT_EQ(fallocate(index.number(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, first * off_t{block_bytes},
+                            count * off_t{block_bytes}),
+                  0);
+        fill();
+    }
+    void remount(unsigned long flags, const char* options) const {
+        ASSERT_EQ(mount("none", scratch.path().c_str(), "tmpfs", MS_REMOUNT | flags, options), 0);
+    }
 };
 
 TEST_F(FullDisk, ByDefaultTheStoreStopsGrowingBeforeTheDiskIsFull) {
@@ -339,6 +352,70 @@ TEST_F(FullDisk, AStoreOpensAfterACrashThoughItsSharedMemoryWasTaken) {
     RunningLog again(crashed, 10);
     EXPECT_EQ(again.log.holdings().size(), 10);
     EXPECT_EQ(again.add(10), 10);
+}
+
+TEST_F(FullDisk, ThatCannotBackTheMappedIndexFailsAWriteWithAnError) {
+    DiskWriter writer(folder);
+    ASSERT_FALSE(writer.write({.entry = {1}, .reserve = 4 * mib}));
+    // A log of over 1,000 pages reaches these.
+    take_blocks_of_index(1, 3);
+    const StoreWrite large{.entry = Buffer(2 * mib, 1)};
+    EXPECT_TRUE(writer.write(large));
+    EXPECT_FALSE(writer.spoilt());
+    fs::remove(scratch.path() / "filler");
+    EXPECT_FALSE(writer.write(large));
+    EXPECT_EQ(DiskReader(folder).read({0, 2}).size(), 2);
+}
+
+TEST_F(FullDisk, ThatFailsAPageOfTheMappedIndexInUseHoldsTheWriteUpUntilItWorks) {
+    DiskWriter writer(folder);
+    ASSERT_FALSE(writer.write({.entry = {1}}));
+    // SQLite reads the first page before it takes any lock.
+    take_blocks_of_index(0, 1);
+    auto written = std::async(std::launch::async, [&] { return writer.write({.entry = {2}}); });
+    EXPECT_EQ(written.wait_for(200ms), std::future_status::timeout);
+    fs::remove(scratch.path() / "filler");
+    EXPECT_EQ(written.get(), std::nullopt);
+    EXPECT_EQ(DiskReader(folder).read({0, 2}).size(), 2);
+}
+
+TEST_F(BadDisk, AnyOtherBusErrorStillEndsTheProgram) {
+    const DiskWriter writer(folder);
+    EXPECT_DEATH(std::ignore = raise(SIGBUS), "");
+}
+
+TEST_F(FullDisk, AStoreOpensThoughEveryInodeWasTakenAfterItsClose) {
+    remount(0, "nr_inodes=32");
+    ASSERT_EQ(RunningLog(folder, 0).add(10), 10);
+    for (int count = 0; std::ofstream(scratch.path() / std::to_string(count)); ++count) ASSERT_LT(count, 32);
+    EXPECT_EQ(RunningLog(folder, 10).add(10), 10);
+}
+
+/// The parameter says how many of its other files the store lacks: the index, as after 0.4.0, and then the log.
+class ReadOnlyDisk : public FullDisk, public ::testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(BadDisk, ReadOnlyDisk, ::testing::Range(0, 3));
+
+TEST_P(ReadOnlyDisk, IsListed) {
+    folder = scratch.path() / "odd ?#%41";
+    ASSERT_EQ(RunningLog(folder, 0).add(10), 10);
+    if (GetParam() > 0) fs::remove(folder / "store.sqlite-shm");
+    if (GetParam() > 1) fs::remove(folder / "store.sqlite-wal");
+    remount(MS_RDONLY, "");
+    EXPECT_EQ(readable().size(), 10);
+    EXPECT_EQ(read_contents(folder).end, 10);
+}
+
+TEST_F(FullDisk, ThatIsReadOnlyIsListedWithTheCommitsOfItsLog) {
+    const fs::path copy = scratch.path() / "copy";
+    {
+        RunningLog running(folder, 0);
+        running.add(10);
+        fs::copy(folder, copy);
+    }
+    folder = copy;
+    fs::remove(folder / "store.sqlite-shm");
+    remount(MS_RDONLY, "");
+    EXPECT_EQ(readable().size(), 10);
 }
 
 TEST_F(FullDisk, RoomIsMadeForANoteThatDoesNotFit) {

@@ -1,9 +1,13 @@
 #include "punctual/store/database.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <sqlite3.h>
+#include <unistd.h>
 
 #include <cerrno>
+#include <vector>
+
+#include "punctual/store/mapped_index.hpp"
 
 namespace punctual::sql {
 namespace {
@@ -30,6 +34,19 @@ bool has_met_io_error(sqlite3* connection) {
 
 bool is_unreadable(sqlite3* connection) { return sqlite3_extended_errcode(connection) == SQLITE_IOERR_CORRUPTFS; }
 
+bool has_file(std::filesystem::path file, const char* ending) { return access(file.concat(ending).c_str(), F_OK) == 0; }
+
+/// A file that no program has open, in a folder where SQLite can't make the index of its log.
+bool is_frozen(const std::filesystem::path& file) {
+    return !has_file(file, "-shm") && access(file.parent_path().c_str(), W_OK) != 0;
+}
+
+/// Every byte of the name is escaped, so none is taken for the URI's own.
+std::string as_immutable(const std::filesystem::path& file) {
+    return fmt::format("file:%{:02x}?immutable=1",
+                       fmt::join(std::vector<std::uint8_t>(file.native().begin(), file.native().end()), "%"));
+}
+
 }  // namespace
 
 Error::Error(sqlite3* connection)
@@ -42,11 +59,23 @@ Database::Database(const std::filesystem::path& file, Access access) : connectio
     const int flags = access == Access::read ? SQLITE_OPEN_READONLY : SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE;
     sqlite3* opened = nullptr;
     // An absolute path can't be taken for a URI.
-    const int status = sqlite3_open_v2(absolute(file).c_str(), &opened, flags | SQLITE_OPEN_NOMUTEX, nullptr);
+    const std::filesystem::path path = absolute(file);
+    const bool frozen = access == Access::read && is_frozen(path);
+    const std::string name = frozen && !has_file(path, "-wal") ? as_immutable(path) : path.string();
+    const int status = sqlite3_open_v2(name.c_str(), &opened, flags | SQLITE_OPEN_NOMUTEX | SQLITE_OPEN_URI,
+                                       frozen ? "unix-none" : nullptr);
     connection_.reset(opened);
     if (status != SQLITE_OK && is_unreadable(opened)) throw Error(opened);
     if (status != SQLITE_OK) throw std::runtime_error(fmt::format("{}: {}", file.string(), sqlite3_errstr(status)));
     sqlite3_busy_timeout(opened, busy_timeout_ms);
+    if (frozen) {
+        // SQLite then keeps the index in its own memory.
+        execute("PRAGMA locking_mode = EXCLUSIVE");
+        return;
+    }
+    sqlite3_file* main_file = nullptr;
+    sqlite3_file_control(opened, "main", SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&main_file));
+    guard_mapped_index(*main_file);
 }
 
 void Database::execute(const std::string& statements) {

@@ -2,12 +2,16 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/fiemap.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <limits>
+#include <span>
 
 #include "punctual/net/files.hpp"
 
@@ -29,6 +33,7 @@ constexpr std::uint64_t most_left_free_bytes = std::uint64_t{1} << 30;
 constexpr std::uint64_t bytes_to_open = 64 << 10;
 // XFS makes no new file unless a few hundred KiB are free.
 constexpr std::uint64_t most_bytes_to_open = 1 << 20;
+constexpr std::uint64_t never_shared = std::numeric_limits<std::uint64_t>::max();
 constexpr const char* opening_room_file = "reserve";
 // SQLite takes a log without a valid header to be empty.
 constexpr std::array<char, 32> blank_header{};
@@ -47,6 +52,21 @@ std::uint64_t log_size(const fs::path& file) {
 int unshare(const net::Descriptor& file, std::uint64_t from, std::uint64_t bytes) {
     const int mode = FALLOC_FL_UNSHARE_RANGE | FALLOC_FL_KEEP_SIZE;
     return fallocate(file.number(), mode, static_cast<off_t>(from), static_cast<off_t>(bytes)) == 0 ? 0 : errno;
+}
+
+/// Looks at a few extents between `from` and `to`, and moves `from` past them, or back to the start after the last.
+bool shares_blocks(const net::Descriptor& file, std::uint64_t& from, std::uint64_t to) {
+    constexpr std::uint32_t most_extents = 32;
+    alignas(fiemap) std::array<std::byte, sizeof(fiemap) + most_extents * sizeof(fiemap_extent)> answer{};
+    auto* map = reinterpret_cast<fiemap*>(answer.data());
+    map->fm_start = std::exchange(from, 0);
+    map->fm_length = to - map->fm_start;
+    map->fm_extent_count = most_extents;
+    if (ioctl(file.number(), FS_IOC_FIEMAP, map) != 0) return false;
+    const std::span extents(static_cast<const fiemap_extent*>(map->fm_extents), map->fm_mapped_extents);
+    if (extents.size() == most_extents) from = extents.back().fe_logical;
+    return std::ranges::any_of(
+        extents, [](const fiemap_extent& extent) { return (extent.fe_flags & FIEMAP_EXTENT_SHARED) != 0; });
 }
 
 }  // namespace
@@ -112,13 +132,20 @@ void Room::secure(std::uint64_t reserve) {
 
 // A copy on the same XFS shares the store's blocks, and overwriting one of those takes a free one.
 void Room::unshare_some(std::uint64_t size) {
+    if (unshared_to_ >= size && unshared_to_ != never_shared && has_been_copied()) unshared_to_ = searched_to_ = 0;
     if (unshared_to_ >= size || !may_grow(size, step_bytes)) return;
     const std::uint64_t of_log = unshared_to_ == 0 ? log_size(file_) : 0;
     int error = of_log > 0 ? unshare(net::open_file(log_of(file_), O_WRONLY), 0, of_log) : 0;
     if (error == 0) error = unshare(blocks_, unshared_to_, step_bytes);
     // After any other error, such as a disk that is full for the moment, the next commit tries the same step again.
     if (error == 0) unshared_to_ += step_bytes;
-    if (error == EOPNOTSUPP || error == ENOSYS) unshared_to_ = std::numeric_limits<std::uint64_t>::max();
+    if (error == EOPNOTSUPP || error == ENOSYS) unshared_to_ = never_shared;
+}
+
+bool Room::has_been_copied() {
+    const net::Descriptor log(open(log_of(file_).c_str(), O_RDONLY | O_CLOEXEC));
+    std::uint64_t start = 0;
+    return shares_blocks(log, start, log_size(file_)) || shares_blocks(blocks_, searched_to_, unshared_to_);
 }
 
 // A small store leaves only as much free as it takes, so that it keeps some history on a small or crowded disk.

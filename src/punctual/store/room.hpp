@@ -28,6 +28,7 @@ public:
 private:
     void allot_log();
     void unshare_some(std::uint64_t size);
+    bool has_been_copied();
     /// The file's bytes, and the blocks that it has beyond its end.
     [[nodiscard]] std::uint64_t allotted() const;
     [[nodiscard]] bool may_grow(std::uint64_t size, std::uint64_t step) const;
@@ -40,6 +41,7 @@ private:
     std::uint64_t page_bytes_;
     std::uint64_t log_allotted_ = 0;
     std::uint64_t unshared_to_ = 0;
+    std::uint64_t searched_to_ = 0;  ///< For blocks that are shared again.
     bool short_ = false;
     bool spare_ = true;
 };
