@@ -46,6 +46,7 @@ public:
         for (; !queries_.empty(); queries_.pop_front()) {
             const auto& [query, done] = queries_.front();
             History answer{.incomplete = incomplete};
+            if (!incomplete.empty()) answer.gaps.push_back({.reason = incomplete});
             for (const HistoryRow& row : stored) {
                 if (row.flow != query.flow || row.at + row.uncertainty < query.from || row.serial < query.from_serial)
                     continue;

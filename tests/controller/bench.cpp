@@ -4,18 +4,42 @@
 
 #include "punctual/core/term.hpp"
 #include "punctual/core/valve_verdict.hpp"
+#include "punctual/wire/batch_rows.hpp"
 
 namespace punctual::controller_test {
 namespace {
 
 wire::HistoryReply answer(const FakeGateway& gateway, const wire::HistoryRequest& request) {
     wire::HistoryReply reply{.request = request.request, .gap = gateway.gap, .sole_holders = gateway.sole_holders};
+    reply.loss = gateway.loss;
+    reply.changes = gateway.dropped;
+    reply.too_many_changes = gateway.has_too_many_changes && request.with_changes;
     for (const HistoryRow& row : gateway.rows) {
         const bool goes_along = request.with_carried && (row.kind == RowKind::carried || row.kind == RowKind::arrival);
         if (row.flow != request.flow || (row.kind != request.kind && !goes_along) || row.serial < request.from_serial)
             continue;
         reply.more = reply.rows.size() == request.limit;
         if (!reply.more) reply.rows.push_back(row);
+    }
+    return reply;
+}
+
+/// Gives the first batch that the client lacks.
+wire::ScanReply answer(const FakeGateway& gateway, const wire::ScanRequest& request, UtcTime date) {
+    wire::ScanReply reply{.scan = request.scan, .listed_at = date};
+    for (const auto& [number, rows] : gateway.batches) {
+        const BatchId id{{}, number};
+        const wire::TimeSpan times{rows.front().at, rows.back().at};
+        if (request.known.contains(id) || !times.overlaps(request.span)) continue;
+        if (times.to < request.again_from && request.known_earlier.contains(id)) continue;
+        if (!reply.covered.empty()) {
+            reply.reached = times.from;
+            break;
+        }
+        Buffer bytes;
+        for (const HistoryRow& row : rows) put_row(bytes, {row.flow, row.kind, row.serial, times.to - row.at});
+        encode(reply.batches, wire::Batch{id, times, bytes});
+        reply.covered.add(id);
     }
     return reply;
 }
@@ -267,6 +291,9 @@ void Bench::on_message(Seat& from, LinkId link, const wire::ToGateway& message) 
     } else if (const auto* request = std::get_if<wire::HistoryRequest>(&message)) {
         if (gateway.search_time == 0s) return post(from, link, answer(gateway, *request));
         after(gateway.search_time, [this, &from, link, reply = answer(gateway, *request)] { post(from, link, reply); });
+    } else if (const auto* scan = std::get_if<wire::ScanRequest>(&message)) {
+        const wire::ScanReply reply = answer(gateway, *scan, UtcTime{now.time_since_epoch()});
+        after(gateway.search_time + 1ms, [this, &from, link, reply] { post(from, link, reply); });
     } else if (const auto* update = std::get_if<wire::DirectoryUpdate>(&message)) {
         directory = update->directory;
         tell(*update);

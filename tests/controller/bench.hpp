@@ -77,7 +77,12 @@ struct FakeGateway {
     std::vector<std::uint64_t> saw_stop;  ///< Controllers, numbered from 1 as they were added.
     bool told_withheld = false;           ///< Since the last batch of checkpoints.
     std::vector<HistoryRow> rows;
+    std::map<std::uint64_t, std::vector<HistoryRow>>
+        batches;  ///< For scans, by their numbers. Each is in order of time.
     std::string gap;
+    std::string loss;
+    std::vector<HistoryRow> dropped;
+    bool has_too_many_changes = false;
     Duration search_time{};
     std::vector<wire::SoleHolder> sole_holders;
     std::optional<wire::StoreMark> mark;

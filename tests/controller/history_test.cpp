@@ -2,6 +2,7 @@
 
 #include "controller/bench.hpp"
 #include "punctual/controller/history/note_writer.hpp"
+#include "punctual/wire/history_rows.hpp"
 
 namespace punctual::controller_test {
 namespace {
@@ -95,6 +96,38 @@ TEST_F(HistoryTest, ItSaysSoWhenTwoDisksAreInDoubt) {
     gateways[0].running = false;
     gateways[2].gap = "catching up";
     EXPECT_EQ(ask({.flow = pressure}).incomplete, "GW-1 did not answer; GW-3: catching up");
+}
+
+TEST_F(HistoryTest, AnAnswerHasEveryGapWithItsCause) {
+    gateways[0].running = false;
+    gateways[1].gap = "catching up";
+    gateways[1].loss = gateways[2].loss = "two disks were lost";
+    gateways[2].dropped = {wire::dropped_row(valve, RowKind::fail_safe, {UtcTime{1s}, UtcTime{2s}})};
+    const History answer = ask({.flow = valve, .kind = RowKind::command});
+    using enum HistoryGap::Cause;
+    const auto caused_by = [](HistoryGap::Cause cause) { return testing::Field(&HistoryGap::cause, cause); };
+    EXPECT_THAT(answer.gaps,
+                testing::ElementsAre(caused_by(lost), caused_by(unanswered), caused_by(forgotten_fail_safes)));
+    for (const HistoryGap& gap : answer.gaps) EXPECT_THAT(answer.incomplete, testing::HasSubstr(gap.reason));
+}
+
+TEST_F(HistoryTest, ReadingsAreJudgedByChangesThatAreTooManyToComeWithThem) {
+    const auto change = [](Duration at, FlowState state) {
+        return HistoryRow{pressure, RowKind::status, static_cast<Serial>(at.count()), UtcTime{at}, {},
+                          {},       number(state)};
+    };
+    for (FakeGateway& gateway : gateways) {
+        gateway.has_too_many_changes = true;
+        gateway.rows = {change(1s, FlowState::admitted),
+                        change(3s, FlowState::degraded),
+                        {pressure, RowKind::arrival, 1, UtcTime{2s}},
+                        {pressure, RowKind::arrival, 2, UtcTime{4s}}};
+    }
+    const History answer = ask({.flow = pressure});
+    EXPECT_EQ(answer.incomplete, "");
+    ASSERT_EQ(answer.rows.size(), 2);
+    EXPECT_EQ(answer.rows[0].code, number(FlowState::admitted));
+    EXPECT_EQ(answer.rows[1].code, number(FlowState::degraded));
 }
 
 TEST_F(HistoryTest, AGatewayThatMayHaveLastCopiesMustAnswer) {

@@ -204,11 +204,12 @@ TEST(History, WarnsEachQueryForTheRowsThatAControllerDropped) {
                  wire::Notes{1, {{valve, wire::RowKind::dropped, 0, from, 10min, {}, number(wire::RowKind::command)}}});
     cluster.run_for(1s);
     const auto loss = [&](wire::RowKind kind, UtcTime at) {
-        return cluster.ask(1, {1, valve, kind, at, at + 1s}).loss;
+        return std::ranges::count(cluster.ask(1, {1, valve, kind, at, at + 1s}).changes, wire::RowKind::dropped,
+                                  &wire::HistoryRow::kind);
     };
-    for (int count = 0; count < 2; ++count) EXPECT_NE(loss(wire::RowKind::command, from + 9min), "");
-    EXPECT_EQ(loss(wire::RowKind::command, from + 11min), "");
-    EXPECT_EQ(loss(wire::RowKind::status, from), "");
+    for (int count = 0; count < 2; ++count) EXPECT_EQ(loss(wire::RowKind::command, from + 9min), 1);
+    EXPECT_EQ(loss(wire::RowKind::command, from + 11min), 0);
+    EXPECT_EQ(loss(wire::RowKind::status, from), 0);
 }
 
 TEST(History, DatesACarriedCommandByItsSendingHoweverLongItsDeadline) {

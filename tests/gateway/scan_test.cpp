@@ -34,6 +34,23 @@ protected:
         return serials;
     }
 
+    /// Asks until the round has ended.
+    std::set<Serial> read_round() {
+        std::set<Serial> serials;
+        for (bool more = true; more;) {
+            const wire::ScanReply reply = ask();
+            serials.merge(serials_in(reply));
+            request.known.add(reply.covered);
+            more = reply.reached.has_value();
+        }
+        return serials;
+    }
+
+    /// Makes the gateway's entries unreadable, or readable again.
+    void flip_bits() {
+        for (auto& [position, entry] : cluster[0].disk.entries) entry.at(8) ^= 1;
+    }
+
     /// Asks as a new client would, and returns how long the gateway took to begin its read.
     Duration time_until_read() {
         const Instant asked_at = cluster.now();
@@ -76,6 +93,62 @@ TEST_F(Scan, TheGatewayRestsThreeTimesAsLongAsASegmentKeptItBusy) {
     const Duration rest = time_until_read() + cluster[0].read_time;
     EXPECT_GE(rest, 30ms);
     EXPECT_LT(rest, 31ms);
+}
+
+TEST_F(Scan, AnExportHasTheRowsThatAreMendedWhileItsReaderIsBusy) {
+    cluster.run_with_readings(1min, 2ms);
+    cluster.run_for(100ms);
+    const std::set<Serial> stored = cluster.on_disk(0);
+    const wire::ScanReply first = ask();
+    ASSERT_TRUE(first.reached);
+    request.known = first.covered;
+
+    flip_bits();
+    ASSERT_NE(cluster.history(0).gap, "");
+    cluster.run_for(20s);
+    ASSERT_EQ(cluster.history(0).gap, "");
+    std::set<Serial> exported = read_round();
+    exported.merge(serials_in(first));
+    EXPECT_EQ(exported.size(), stored.size());
+}
+
+TEST_F(Scan, AnExportEndsThoughRowsKeepComing) {
+    cluster.run_with_readings(1min, 2ms);
+    cluster.run_for(100ms);
+    const std::set<Serial> stored = cluster.on_disk(0);
+    std::set<Serial> exported;
+    for (bool more = true; more; cluster.run_with_readings(20s, 2ms)) {
+        ASSERT_LT(cluster.heard.size(), 20 * stored.size());
+        const wire::ScanReply reply = ask();
+        exported.merge(serials_in(reply));
+        more = reply.reached.has_value();
+        cluster.run_for(1s);
+    }
+    EXPECT_EQ(exported, stored);
+}
+
+TEST_F(Scan, AFollowerGetsTheRowsThatWereUnreadableForAMoment) {
+    request.follows = true;
+    for (const std::size_t peer : {1, 2}) cluster.power_off(peer);
+    const std::set<Serial> stored = cluster.on_disk(0);
+    flip_bits();
+    EXPECT_THAT(read_round(), ::testing::IsEmpty());
+    flip_bits();
+    cluster.run_for(10s);
+    ASSERT_EQ(cluster.history(0).rows.size(), stored.size());
+    EXPECT_EQ(read_round(), stored);
+}
+
+TEST_F(Scan, OneThatWaitsBehindOthersIsToldSoWithinSeconds) {
+    cluster[0].read_time = 1500ms;
+    for (int others = 0; others < 6; ++others, ++request.scan) cluster.send(0, request);
+    cluster.received.clear();
+    cluster.send(0, request);
+    cluster.run_for(2s);
+    EXPECT_TRUE(std::ranges::any_of(cluster.received, [&](const auto& message) {
+        const auto* reply = std::get_if<wire::ScanReply>(&message.second);
+        return reply != nullptr && reply->scan == request.scan && reply->reached < always.from;
+    }));
 }
 
 TEST_F(Scan, ADiskThatHangsIsReported) {

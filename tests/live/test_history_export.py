@@ -7,7 +7,7 @@ import subprocess
 from pathlib import Path
 
 from live_complex import AREAS, ComplexTest
-from live_plant import FLOWS, ServingTest, children_of, eventually, rows
+from live_plant import FLOWS, ServingTest, children_of, eventually, rows, state_of
 
 NAMES = [row.split(",")[0] for row in FLOWS.splitlines()[1:]]
 
@@ -90,6 +90,76 @@ class Export(ServingTest):
         self.assertIn("name a new file", self.punctual("history", "--append", file, status=2))
         self.assertEqual(file.read_text(), "mine\n")
 
+    def test_followers_go_by_the_lists_as_they_change(self) -> None:
+        self.run_plant()
+        self.start_controller()
+        files = {name: self.scratch / f"{name}.csv" for name in ("device", "receipts")}
+        self.start("history", "PT-1", "--append", files["device"])
+        self.start("history", "--kind=receipts", "--append", files["receipts"])
+        eventually(lambda: all(map(whole_rows, files.values())))
+        (self.plant / "flows.csv").write_text(FLOWS + "TT-1.PV,PT-1,up,200,500,0.9\n")
+        self.attempt("apply", self.plant)
+        added = eventually(lambda: self.attempt("history", "TT-1.PV")[4:])[0]
+        for file in files.values():
+            eventually(lambda: whole_rows(file)[-1]["time"] > added["time"])
+        self.assertEqual({row["flow"] for row in whole_rows(files["receipts"])}, {"PV-1.OUT"})
+        self.assertEqual(identities([row for row in whole_rows(files["device"]) if row["flow"] == "TT-1.PV"],
+                                    added["time"]), identities(self.history("TT-1.PV"), added["time"]))
+
+    def test_a_follower_that_had_no_row_yet_goes_on_from_where_it_began(self) -> None:
+        self.run_plant()
+        file = self.scratch / "commands.csv"
+        command: list[str | Path] = ["history", "--kind=commands", "--from=0s", "--append", file]
+        follower = self.start(*command)
+        eventually(lambda: file.exists() and file.read_text() and Path(f"{file}.cursor").exists())
+        follower.kill()
+        follower.wait()
+        controller = self.start_controller()
+        eventually(lambda: self.attempt("history", "--kind=commands"))
+        self.finish(controller, interrupt=True)
+        # As if its disk had filled within the first page.
+        with file.open("a") as torn:
+            torn.write("2030-01-01T00:00:00.000000Z,PV-1.OUT,1,1,,,,,,,,,\n2030-01-01T00:0")
+        self.finish(self.start(*command, "--to=0s"))
+        self.assertEqual(identities(rows(file), "9"), identities(self.history("--kind=commands"), "9"))
+
+    def test_a_torn_first_page_of_an_earlier_release_comes_again(self) -> None:
+        self.run_plant()
+        heading, first, *_ = self.punctual("history", "--follow", "--to=0s", "PT-1.PV").splitlines()
+        file = self.scratch / "followed.csv"
+        file.write_text(f"{heading}\n{first.rpartition(',')[0]},\n2030-01")
+        self.finish(self.start("history", "PT-1.PV", "--from=0s", "--to=0s", "--append", file))
+        end = rows(file)[-1]["time"]
+        self.assertEqual(identities(rows(file), end), identities(self.history("PT-1.PV"), end))
+
+    def test_rotated_files_together_have_each_row_once(self) -> None:
+        self.run_plant()
+        file = self.scratch / "followed.csv"
+        archives = [self.scratch / f"followed.{number}" for number in range(3)]
+        command: list[str | Path] = ["history", "PT-1.PV", "--from=0s", "--append", file]
+        follower = self.start(*command)
+        eventually(lambda: whole_rows(file))
+        file.rename(archives[0])
+        eventually(lambda: whole_rows(file))
+        follower.send_signal(signal.SIGSTOP)
+        eventually(lambda: state_of(follower.pid) == "T")
+        archives[1].write_text(file.read_text())
+        file.write_text("")
+        follower.send_signal(signal.SIGCONT)
+        eventually(lambda: len(file.read_text().splitlines()) > 3)
+        self.finish(follower, interrupt=True)
+        file.rename(archives[2])
+        self.finish(self.start(*command, "--to=0s"))
+
+        lines = [line for each in [*archives, file] for line in each.read_text().splitlines()]
+        serials = [row["serial"] for row in csv.DictReader(lines) if row["time"] != "time"]
+        stored = [row["serial"] for row in self.history("PT-1.PV")]
+        self.assertEqual(serials, stored[stored.index(serials[0]):][:len(serials)])
+
+    def test_a_cursor_of_release_0_4_0_is_taken(self) -> None:
+        self.run_plant()
+        self.assertTrue(self.history("--after", "02010014280101020100050000f5ff5fff", "--to=0s"))
+
 
 class OneHistory(ComplexTest):
     def test_areas_are_merged_in_order_and_one_that_is_off_is_named(self) -> None:
@@ -123,3 +193,21 @@ class OneHistory(ComplexTest):
         eventually(lambda: {row["area"] for row in whole_rows(file)} == set(AREAS))
         names_of_rows = identities(whole_rows(file), "9")
         self.assertEqual(len(set(names_of_rows)), len(names_of_rows))
+
+    def test_a_loop_is_followed_in_an_area_that_was_off_and_read_in_one_that_it_has_left(self) -> None:
+        with (self.complex / "east/flows.csv").open("a") as flows:
+            flows.write("LT-8.PV,PT-1,up,200,500,0.9,LC-9\n")
+        east = self.start("run", self.complex / "east")
+        eventually(lambda: self.readings(self.complex / "east"))
+        self.run_areas()
+        self.finish(east, interrupt=True)
+        file = self.scratch / "followed.csv"
+        self.start("history", self.complex, "LC-9", "--kind=readings", "--append", file)
+        eventually(lambda: whole_rows(file))
+        self.start("run", self.complex / "east")
+        eventually(lambda: {row["flow"] for row in whole_rows(file)} == {"LT-8.PV", "LT-9.PV"})
+
+        lists = self.complex / "east/flows.csv"
+        lists.write_text(lists.read_text().replace(",LC-9", ",LC-8"))
+        self.punctual("apply", self.complex / "east")
+        self.assertIn("LT-8.PV", {row["flow"] for row in self.attempt("history", self.complex, "LC-9")})

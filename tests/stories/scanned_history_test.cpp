@@ -30,6 +30,12 @@ std::vector<std::string> without(const RowNames& names, const RowNames& others) 
     return left;
 }
 
+auto codes_of(const std::vector<HistoryRow>& rows) {
+    std::multiset<std::tuple<FlowId, RowKind, Serial, int, std::string>> codes;
+    for (const HistoryRow& row : rows) codes.emplace(row.flow, row.kind, row.serial, row.code, row.text);
+    return codes;
+}
+
 /// An observer that reads history in both ways: flow by flow, and by a scan.
 class Historian {
 public:
@@ -213,18 +219,52 @@ TEST_F(ScannedHistory, GivesRowsOfTheAskedTimeInOrderAndAsEachFlowHasThem) {
     run_until(82s);
     const HistoryScan wanted{.from = sim::midnight + 44s, .to = sim::midnight + 70s};
     const std::vector<HistoryRow> exported = reader.export_all(wanted).rows;
-    // A command comes out at the time of its receipt, if that is dated a little earlier.
-    const auto goes_back = [](const HistoryRow& row, const HistoryRow& next) {
-        return next.at < row.at - (row.kind == RowKind::command ? command.deadline : 0us);
-    };
-    EXPECT_TRUE(std::ranges::adjacent_find(exported, goes_back) == exported.end());
-    const auto codes_of = [](const std::vector<HistoryRow>& rows) {
-        std::multiset<std::tuple<FlowId, RowKind, Serial, int, std::string>> codes;
-        for (const HistoryRow& row : rows) codes.emplace(row.flow, row.kind, row.serial, row.code, row.text);
-        return codes;
-    };
+    EXPECT_TRUE(std::ranges::is_sorted(exported, {}, &HistoryRow::at));
     EXPECT_GT(exported.size(), 500);
     EXPECT_EQ(codes_of(exported), codes_of(reader.ask_each_flow(wanted).rows));
+}
+
+TEST_F(ScannedHistory, IsInOrderAndHasTheTrueOutcomesAroundRestartsOfTheGateways) {
+    grid(3);
+    for (const std::size_t gateway : {0, 1, 2})
+        happens(40s + 20s * static_cast<int>(gateway), 4s, event::PowerOff{{gateway}});
+    sim::Simulation& simulation = begin(120s);
+    run_until(110s);
+    Historian reader(simulation, "reader");
+    run_until(112s);
+    const HistoryScan wanted{.to = sim::midnight + 100s};
+    const std::vector<HistoryRow> exported = reader.export_all(wanted).rows;
+    EXPECT_TRUE(std::ranges::is_sorted(exported, {}, &HistoryRow::at));
+    EXPECT_EQ(codes_of(exported), codes_of(reader.ask_each_flow(wanted).rows));
+}
+
+TEST_F(ScannedHistory, CallsADeadControllersReceiptedCommandsConfirmedThoughTheGatewaysHadJustStarted) {
+    two_gateways();
+    flow(1, 0, {.direction = Direction::down, .period = 30ms, .deadline = 250ms, .q = 0.95});
+    for (Duration at = 30s; at < 150s; at += 30s) {
+        happens(at, 1s, event::PowerOff{{static_cast<std::size_t>(at / 30s % 2)}});
+        trial.mishaps.push_back({swarm::Mishap::Kind::controller_off, at + 5s, 5s});
+    }
+    sim::Simulation& simulation = begin(160s);
+    run_until(150s);
+    Historian reader(simulation, "reader");
+    run_until(152s);
+    const HistoryScan wanted{.kind = RowKind::command, .to = sim::midnight + 140s};
+    EXPECT_EQ(codes_of(reader.export_all(wanted).rows), codes_of(reader.ask_each_flow(wanted).rows));
+}
+
+TEST_F(ScannedHistory, AFollowerThatEndsJustAfterARestartHasEveryRow) {
+    for (int gateways = 0; gateways < 2; ++gateways) gateway(0, 0);
+    for (const int period : {20, 30, 70}) flow(1, 0, {.period = 1ms * period, .deadline = 500ms, .q = 0.9});
+    happens(30s, 6s, event::PowerOff{{0}});
+    sim::Simulation& simulation = begin(200s);
+    run_until(50s);
+    Historian reader(simulation, "reader");
+    run_until(52s);
+    for (Duration end = 36s; end < 42s; end += 430ms) {
+        const HistoryScan wanted{.from = sim::midnight + 25s, .to = sim::midnight + end, .follows = true};
+        EXPECT_EQ(reader.export_all(wanted).rows.size(), reader.ask_each_flow(wanted).rows.size()) << to_seconds(end);
+    }
 }
 
 TEST_F(ScannedHistory, SaysSoWhenTwoGatewaysAreOff) {

@@ -113,7 +113,7 @@ void LastValues::ask_history(Search search) {
 
 void LastValues::on_answer(Search search, const History& answer) {
     const Duration longest = stale_after(search.flow) + reach;
-    const bool whole = answer.incomplete.empty() && !answer.more;
+    const bool whole = answer.gaps.empty() && !answer.more;
     Instant due = port_.now();
     if (!answer.rows.empty()) search.newest = answer.rows.back();
     const PastFormats past(port_.directory(), search.flow.id);

@@ -1,5 +1,4 @@
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <future>
@@ -10,50 +9,67 @@
 #include "punctual/client/area_lists.hpp"
 #include "punctual/client/flow_choice.hpp"
 #include "punctual/plant/plant.hpp"
+#include "punctual/plant/words.hpp"
 
 namespace punctual::cli {
 namespace {
 
 using HistorySources = std::vector<std::unique_ptr<HistorySource>>;
 
-/// Gives each area its names, and leaves out those that have none. An area that does not answer may have any bare name.
-/// So it stays in an export, to be called incomplete, and a follower must be told the area.
+/// Gives each area its names, and leaves out those that have none. An area that does not answer may have any bare name,
+/// and any area may gain a part of a loop while that is followed.
 void share_out(const std::vector<std::string>& names, HistorySources& sources, bool follows) {
+    constexpr auto too = client::FlowChoice::Removed::too;
     std::vector<client::AreaLists> lists;
     for (const auto& source : sources) lists.push_back({source->area(), &source->directory()});
     std::map<const HistorySource*, std::vector<std::string>> shares;
+    std::map<const HistorySource*, std::vector<std::string>> awaited;
     std::vector<std::string_view> areas;
     areas.reserve(lists.size());
     for (const client::AreaLists& area : lists) areas.push_back(area.name);
     for (const std::string& name : names) {
         try {
-            for (const auto& [area, bare] : client::locate_all(lists, name, client::FlowChoice::Removed::too))
+            for (const auto& [area, bare] : client::locate_all(lists, name, too))
                 shares[sources[area].get()].push_back(bare);
         } catch (const client::AreasLacking&) {
             if (follows) throw;
         }
+        if (split_name(areas, name).area) continue;
+        const auto has_loop = [&](const client::AreaLists& area) {
+            return client::has_loop(*area.directory, name, too);
+        };
+        const bool may_spread = follows && std::ranges::any_of(lists, has_loop);
         for (const auto& source : sources) {
-            if (!follows && source->directory().version == 0 && !split_name(areas, name).area)
-                shares[source.get()].push_back(name);
+            if (source->directory().version == 0 ||
+                (may_spread && !client::FlowChoice::knows(source->directory(), name, too)))
+                awaited[source.get()].push_back(name);
         }
     }
-    std::erase_if(sources, [&](const auto& source) { return !shares.contains(source.get()); });
+    std::erase_if(
+        sources, [&](const auto& source) { return !shares.contains(source.get()) && !awaited.contains(source.get()); });
     for (const auto& source : sources) {
-        const std::vector<std::string>& own = shares.at(source.get());
-        if (std::ranges::count(own, "") == 0) source->choose(own);
+        const std::vector<std::string>& own = shares[source.get()];
+        if (std::ranges::count(own, "") > 0) continue;
+        source->choose(own);
+        for (const std::string& name : awaited[source.get()]) source->await(name);
     }
 }
 
+/// Gives a cursor to each area that lacks one. One that has joined since begins where the others did.
+void complete(HistoryCursors& cursors, const HistorySources& sources, UtcTime latest_start) {
+    for (const auto& [area, cursor] : cursors) latest_start = std::min(latest_start, cursor.from);
+    for (const auto& source : sources)
+        cursors.try_emplace(source->area(), HistoryCursor{std::min(source->start().from, latest_start)});
+}
+
 /// Gives each source a thread, and writes their rows. Returns whether they were all complete.
-bool write_all(const HistorySources& sources, const HistoryLayout& layout, HistoryCursors cursors) {
+bool write_all(const HistorySources& sources, const HistoryLayout& layout, const HistoryCursors& cursors,
+               FollowedFile* file) {
     net::Loop loop;
     if (layout.has_cursor) loop.stop_on_signals();
     std::vector<std::string> areas;
-    for (const auto& source : sources) {
-        areas.push_back(source->area());
-        cursors.try_emplace(source->area(), source->start());
-    }
-    HistoryWriter writer(loop, layout, areas, cursors);
+    for (const auto& source : sources) areas.push_back(source->area());
+    HistoryWriter writer(loop, layout, areas, cursors, file);
     std::vector<std::future<void>> readers;
     const auto stop_readers = [&](void* /*nothing*/) {
         for (const auto& source : sources) source->stop();
@@ -92,7 +108,8 @@ public:
         arguments.flag("--follow", wanted_.follows, "Go on with new rows until Ctrl-C. Some rows then have a cursor");
         arguments.add("--after", after_, "Follow on from the row with this cursor, whatever --from says")
             .called("CURSOR");
-        arguments.add("--append", appended_, "Follow into this file, on from its last cursor").called("FILE");
+        arguments.add("--append", appended_, "Follow into this file, on from its last cursor or FILE.cursor")
+            .called("FILE");
         arguments.footer(
             "Example, for every mark of the night in order of time: punctual history --kind status --from 12h\n"
             "Exit status 1 means that the answer may be incomplete; standard error says why.");
@@ -112,18 +129,26 @@ public:
 
         std::optional<FollowedFile> appended;
         if (appended_) {
-            appended.emplace(*appended_, layout);
-            if (!appended->cursors.empty()) cursors = appended->cursors;
-            net::require_success(dup2(appended->file.number(), STDOUT_FILENO) >= 0, appended_->string());
+            appended.emplace(*appended_, layout, subject());
+            if (!appended->cursors().empty()) cursors = appended->cursors();
         }
         if (!cursors.empty() && cursors.contains("") == layout.has_area)
             throw BadInput(fmt::format("the cursor is of {}", layout.has_area ? "a plant, but this is a complex"
                                                                               : "a complex, but this is a plant"));
-        if (!appended || appended->is_empty) write_out(layout.heading());
-        return write_all(sources, layout, cursors) ? ExitStatus::ok : ExitStatus::broken;
+        complete(cursors, sources, (appended ? appended->first_cut_off() : std::nullopt).value_or(UtcTime::max()));
+        appended ? appended->append("", cursors) : write_out(layout.heading());
+        return write_all(sources, layout, cursors, appended ? &*appended : nullptr) ? ExitStatus::ok
+                                                                                    : ExitStatus::broken;
     }
 
 private:
+    /// What chooses the rows, in one line.
+    [[nodiscard]] std::string subject() const {
+        std::set<std::string> names;
+        for (const std::string& name : plant_.words()) names.insert(folded(name));
+        return fmt::format("{} {}", wanted_.kind.value_or("all"), fmt::join(names, " "));
+    }
+
     void check_options() const {
         if (const HistoryScan scan = wanted_.scan_at(net::utc_now()); scan.from > scan.to)
             throw BadInput("--from is later than --to");

@@ -31,8 +31,18 @@ UtcTime time_option(const std::string& option, const std::optional<std::string>&
         option, shown(*text)));
 }
 
+/// Nothing if the lists have none of the names. They may come to have them.
+std::optional<client::FlowChoice> choice_among(const Directory& directory, const std::vector<std::string>& names) {
+    constexpr auto too = client::FlowChoice::Removed::too;
+    std::vector<std::string> known;
+    std::ranges::copy_if(names, std::back_inserter(known),
+                         [&](const std::string& name) { return client::FlowChoice::knows(directory, name, too); });
+    if (known.empty() && !names.empty()) return std::nullopt;
+    return client::FlowChoice(directory, known, too);
+}
+
 /// History keeps a gateway's rows under its address, as if that were a flow's number.
-std::vector<FlowEntry> gateways_in(Directory directory, const std::vector<std::string>& names) {
+Directory with_departed_gateways(Directory directory) {
     for (const Departure& gone : directory.past.departures) {
         const auto listed = std::ranges::find(directory.devices, gone.address, &DeviceEntry::address);
         if (listed == directory.devices.end()) {
@@ -41,17 +51,21 @@ std::vector<FlowEntry> gateways_in(Directory directory, const std::vector<std::s
             listed->role = Role::gateway;
         }
     }
-    const client::FlowChoice choice(directory, names);
+    return directory;
+}
+
+std::vector<FlowEntry> gateways_in(const Directory& directory, const std::vector<std::string>& names) {
+    const auto choice = choice_among(directory, names);
     std::vector<FlowEntry> gateways;
     for (const DeviceEntry& device : directory.devices) {
-        if (device.role == Role::gateway && choice.has(device))
+        if (device.role == Role::gateway && choice && choice->has(device))
             gateways.push_back({.name = device.name, .spec = {.id = FlowId{number(device.address)}}});
     }
     return gateways;
 }
 
 HistoryLines lines_of(const HistoryPage& page, HistoryTable& table) {
-    HistoryLines lines{.cursor = page.cursor, .incomplete = page.incomplete};
+    HistoryLines lines{.cursor = page.cursor, .gaps = page.gaps};
     lines.ends.reserve(page.rows.size());
     for (const HistoryRow& row : page.rows) {
         table.add(row, lines.text);
@@ -95,22 +109,29 @@ void HistorySource::connect() {
 }
 
 std::vector<FlowEntry> HistorySource::chosen() const {
-    if (wanted_.kind == "gateways") return gateways_in(directory(), names_);
+    if (wanted_.kind == "gateways") return gateways_in(with_departed_gateways(directory()), names_);
     if (wanted_.kind == "audit") return {{.spec = {.id = wire::audit_flow}}};
-    const client::FlowChoice choice(directory(), names_, client::FlowChoice::Removed::too);
+    const auto choice = choice_among(directory(), names_);
     std::vector<FlowEntry> flows;
-    std::ranges::copy_if(with_removed(directory()).flows, std::back_inserter(flows),
-                         [&](const FlowEntry& flow) { return choice.has(flow) && wanted_.has(flow.spec.direction); });
+    std::ranges::copy_if(with_removed(directory()).flows, std::back_inserter(flows), [&](const FlowEntry& flow) {
+        return choice && choice->has(flow) && wanted_.has(flow.spec.direction);
+    });
     return flows;
 }
 
-void HistorySource::check_rights() {
-    if (only_.empty() || directory().version == 0) return;
-    for (const std::string& name : names_) {
-        if (!client::FlowChoice::knows(directory(), name, client::FlowChoice::Removed::too))
-            std::ignore = plant_.spec(name);
+void HistorySource::choose(const std::vector<std::string>& names) {
+    names_.insert(names_.end(), names.begin(), names.end());
+    if (directory().version == 0) return;
+    constexpr auto too = client::FlowChoice::Removed::too;
+    for (const std::string& name : names) {
+        if (!only_.empty() && !client::FlowChoice::knows(directory(), name, too)) std::ignore = plant_.spec(name);
     }
-    if (wanted_.kind != "audit") return;
+    std::ignore =
+        client::FlowChoice(wanted_.kind == "gateways" ? with_departed_gateways(directory()) : directory(), names, too);
+}
+
+void HistorySource::check_rights() {
+    if (only_.empty() || directory().version == 0 || wanted_.kind != "audit") return;
     plant_.report_refusal("may not read the audit trail");
     throw BadInput(fmt::format("a client that may use only {} may not read the audit trail", fmt::join(only_, ", ")));
 }
@@ -128,17 +149,25 @@ bool HistorySource::run_until(const std::function<bool()>& done) {
 
 void HistorySource::read(const HistoryLayout& layout, const HistoryCursor& after, const Add& add) {
     if (directory().version == 0) {
-        add({.incomplete = plant_.why_unanswered()});
+        add({.gaps = {{HistoryGap::Cause::unanswered, plant_.why_unanswered()}}});
         if (!wanted_.follows || !run_until([this] { return directory().version > 0; })) return;
     }
     std::optional<HistoryTable> table;
+    bool has_flows = true;
     bool has_ended = false;
     // Making a page's lines takes about as long as gathering its rows, so that is done while the next page is gathered.
     std::future<void> last_page = std::async(std::launch::deferred, [] {});
     const auto take = [&](HistoryPage page) {
         last_page.get();
-        if (!table || table->lists_version() != directory().version) table.emplace(layout, area_, directory());
-        if (!page.incomplete.empty() && !plant_.refusal().empty()) page.incomplete = plant_.why_unanswered();
+        if (!table || table->lists_version() != directory().version) {
+            table.emplace(layout, area_, directory());
+            has_flows = names_.empty() || !chosen().empty();
+        }
+        if (!has_flows) page.gaps.clear();
+        for (HistoryGap& gap : page.gaps) {
+            if (gap.cause == HistoryGap::Cause::unanswered && !plant_.refusal().empty())
+                gap.reason = plant_.why_unanswered();
+        }
         has_ended = page.is_last;
         last_page = std::async(std::launch::async, [&, page = std::move(page)] { add(lines_of(page, *table)); });
     };
@@ -148,16 +177,16 @@ void HistorySource::read(const HistoryLayout& layout, const HistoryCursor& after
     if (!scan.follows && (is_sparse || (!names_.empty() && chosen().size() <= most_read_singly))) {
         read_each(scan, take);
     } else {
-        scan.flows = flows_to_scan();
+        scan.choose_flows = [this](const Directory& /*lists*/) { return flows_to_scan(); };
         if (scan.follows) scan.after = after;
         plant_.scan_history(scan, take);
         if (!run_until([&] { return has_ended; })) return;
     }
     last_page.get();
-    if (const std::string unplaced = unplaced_rows(scan); !unplaced.empty()) add({.incomplete = unplaced});
+    if (const std::optional<HistoryGap> gap = unplaced_rows(scan)) add({.gaps = {*gap}});
 }
 
-/// Without names, it has the numbers that flows may get later too.
+/// Without names, it has the numbers that the lists lack too.
 NumberSet HistorySource::flows_to_scan() const {
     NumberSet flows;
     if (!names_.empty()) {
@@ -206,7 +235,10 @@ void HistorySource::read_each(const HistoryScan& scan, const std::function<void(
             }
             if (changes.size() > most_changes)
                 throw BadInput(fmt::format("there are over {} such rows: ask for less", most_changes));
-            take({.rows = std::move(answer.rows), .incomplete = std::move(answer.incomplete)});
+            for (HistoryGap& gap : answer.gaps) {
+                if (!gap.flows.empty()) gap.reason = flow.name + ": " + gap.reason;
+            }
+            take({.rows = std::move(answer.rows), .gaps = std::move(answer.gaps)});
         }
     }
     HistoryPage page;
@@ -216,24 +248,27 @@ void HistorySource::read_each(const HistoryScan& scan, const std::function<void(
 
 /// Releases up to 0.3.0 did not note a removed flow's loop. If a loop was asked for, this names such flows that have
 /// rows of that time, and were not chosen.
-std::string HistorySource::unplaced_rows(const HistoryScan& scan) {
-    if (wanted_.kind == "gateways" ||
-        !client::FlowChoice(directory(), names_, client::FlowChoice::Removed::too).has_loops())
-        return {};
+std::optional<HistoryGap> HistorySource::unplaced_rows(const HistoryScan& scan) {
+    const auto choice = choice_among(directory(), names_);
+    if (wanted_.kind == "gateways" || !choice || !choice->has_loops()) return {};
     const Directory all = with_removed(directory());
     const std::vector<FlowEntry> printed = chosen();
+    HistoryGap gap{.cause = HistoryGap::Cause::unplaced, .span = {scan.from, scan.to}};
     std::vector<std::string> names;
     for (const FlowEntry& flow : std::span(all.flows).last(all.past.flows.size())) {
         const bool loop_is_known = std::ranges::count(all.last_rows, flow.spec.id, &LastRow::flow) > 0;
         if (loop_is_known || !wanted_.has(flow.spec.direction) || std::ranges::count(printed, flow) > 0) continue;
         HistoryQuery query = query_for(flow, scan);
         query.limit = 1;
-        if (!read_page(query).rows.empty()) names.push_back(flow.name);
+        if (read_page(query).rows.empty()) continue;
+        names.push_back(flow.name);
+        gap.flows.push_back(flow.spec.id);
     }
     if (names.empty()) return {};
-    return fmt::format(
-        "an earlier release removed {} and did not note from which loop. Name them too to get their rows",
-        fmt::join(names, ", "));
+    gap.reason =
+        fmt::format("an earlier release removed {} and did not note from which loop. Name them too to get their rows",
+                    fmt::join(names, ", "));
+    return gap;
 }
 
 }  // namespace punctual::cli

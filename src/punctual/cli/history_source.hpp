@@ -32,11 +32,14 @@ public:
     [[nodiscard]] const Directory& directory() const { return plant_.directory(); }
     /// A plant alone throws if it does not answer.
     void connect();
-    /// Flows, loops or devices. None stands for all.
-    void choose(std::vector<std::string> names) { names_ = std::move(names); }
-    /// Those that were chosen and have rows of the wanted kind, by the lists. Throws BadInput for a wrong name.
+    /// Flows, loops or devices. None stands for all. Throws BadInput for a wrong name, and tells the audit trail if the
+    /// credential is limited to other flows.
+    void choose(const std::vector<std::string>& names);
+    /// Chooses a name that the lists need not have yet.
+    void await(const std::string& name) { names_.push_back(name); }
+    /// Those that were chosen and have rows of the wanted kind, by the lists in force.
     [[nodiscard]] std::vector<FlowEntry> chosen() const;
-    /// Throws BadInput, and tells the audit trail, if the credential is limited to other flows.
+    /// Throws BadInput, and tells the audit trail, if the credential may not read that kind.
     void check_rights();
     /// The place before the first row that is wanted.
     [[nodiscard]] HistoryCursor start() { return {wanted_.scan_at(plant_.history_date()).from}; }
@@ -53,7 +56,7 @@ private:
     [[nodiscard]] HistoryQuery query_for(const FlowEntry& flow, const HistoryScan& scan) const;
     [[nodiscard]] NumberSet flows_to_scan() const;
     void read_each(const HistoryScan& scan, const std::function<void(HistoryPage)>& take);
-    [[nodiscard]] std::string unplaced_rows(const HistoryScan& scan);
+    [[nodiscard]] std::optional<HistoryGap> unplaced_rows(const HistoryScan& scan);
 
     std::string area_;
     HistoryWanted wanted_;

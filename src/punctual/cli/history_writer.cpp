@@ -11,17 +11,17 @@ constexpr std::size_t bytes_at_a_time = std::size_t{1} << 20;
 
 }  // namespace
 
-void write_out(std::string_view text) {
+void write_out(std::string_view text, int file) {
     while (!text.empty()) {
-        const ssize_t written = write(STDOUT_FILENO, text.data(), text.size());
+        const ssize_t written = write(file, text.data(), text.size());
         net::require_success(written >= 0 || errno == EINTR, "writing the rows");
         text.remove_prefix(static_cast<std::size_t>(std::max<ssize_t>(written, 0)));
     }
 }
 
 HistoryWriter::HistoryWriter(net::Loop& loop, const HistoryLayout& layout, const std::vector<std::string>& areas,
-                             HistoryCursors cursors)
-    : loop_(loop), layout_(layout), cursors_(std::move(cursors)) {
+                             HistoryCursors cursors, FollowedFile* file)
+    : loop_(loop), layout_(layout), cursors_(std::move(cursors)), file_(file) {
     for (const std::string& name : areas) areas_.push_back({name});
 }
 
@@ -47,16 +47,21 @@ void HistoryWriter::close() {
     has_room_.notify_all();
 }
 
+bool HistoryWriter::take_lines(Area& area) {
+    std::unique_lock lock(mutex_);
+    if (area.waiting.empty()) return false;
+    area.writing = std::move(area.waiting.front());
+    area.waiting.pop_front();
+    area.next_row = 0;
+    has_room_.notify_all();
+    lock.unlock();
+    tell(area, area.writing.gaps);
+    return true;
+}
+
 bool HistoryWriter::has_row(Area& area) {
     while (area.next_row == area.writing.ends.size()) {
-        std::unique_lock lock(mutex_);
-        if (area.waiting.empty()) return false;
-        area.writing = std::move(area.waiting.front());
-        area.waiting.pop_front();
-        area.next_row = 0;
-        has_room_.notify_all();
-        lock.unlock();
-        tell(area, area.writing.incomplete);
+        if (!take_lines(area)) return false;
     }
     return true;
 }
@@ -66,23 +71,27 @@ bool HistoryWriter::is_over(const Area& area) {
     return area.has_ended && area.waiting.empty() && area.next_row == area.writing.ends.size();
 }
 
-void HistoryWriter::tell(Area& area, const std::string& incomplete) {
-    // An export gives only its first reason.
-    if (incomplete == area.told || (!layout_.has_cursor && !area.told.empty())) return;
-    area.told = incomplete;
-    was_complete_ = false;
+void HistoryWriter::tell(Area& area, const std::vector<HistoryGap>& gaps) {
     const std::string subject = area.name.empty() ? "This" : "Area " + area.name;
-    if (incomplete.empty()) return fmt::print(stderr, "{} is complete from here on.\n", subject);
-    fmt::print(stderr, "{} may be incomplete: {}\n", subject, incomplete);
+    for (const HistoryGap& gap : gaps) {
+        was_complete_ = false;
+        if (area.told.insert(gap.reason).second) fmt::print(stderr, "{} may be incomplete: {}\n", subject, gap.reason);
+    }
+    if (!layout_.has_cursor) return;
+    const auto has_ended = [&](const std::string& reason) {
+        return std::ranges::count(gaps, reason, &HistoryGap::reason) == 0;
+    };
+    if (std::erase_if(area.told, has_ended) > 0 && gaps.empty())
+        fmt::print(stderr, "{} is complete from here on.\n", subject);
 }
 
 void HistoryWriter::write_as_they_come() {
     for (Area& area : areas_) {
         // Each `add` brings this call once, so one busy area can't keep it from the others.
-        if (!has_row(area)) continue;
-        cursors_[area.name] = area.writing.cursor;
-        layout_.add_cursor(area.writing.text, to_text(cursors_));
-        write_out(area.writing.text);
+        if (!take_lines(area) || !area.writing.cursor) continue;
+        cursors_[area.name] = *area.writing.cursor;
+        if (!area.writing.text.empty()) layout_.add_cursor(area.writing.text, to_text(cursors_));
+        file_ != nullptr ? file_->append(area.writing.text, cursors_) : write_out(area.writing.text);
         area.next_row = area.writing.ends.size();
     }
 }

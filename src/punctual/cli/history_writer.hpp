@@ -1,10 +1,13 @@
 #pragma once
 
+#include <unistd.h>
+
 #include <condition_variable>
 #include <deque>
 #include <mutex>
+#include <set>
 
-#include "punctual/cli/history_cursors.hpp"
+#include "punctual/cli/followed_file.hpp"
 #include "punctual/net/loop.hpp"
 
 namespace punctual::cli {
@@ -13,17 +16,17 @@ namespace punctual::cli {
 struct HistoryLines {
     std::string text;
     std::vector<std::pair<UtcTime, std::size_t>> ends;  ///< Each row's time, and where its line ends.
-    HistoryCursor cursor;                               ///< After the last row.
-    std::string incomplete;
+    std::optional<HistoryCursor> cursor;                ///< After the last row.
+    std::vector<HistoryGap> gaps;
 };
 
 /// Takes lines from a thread for each area, and writes them to the standard output on the loop's.
 /// An export's rows are merged in order of time. A follower's go out as they come, so that no area delays another.
 class HistoryWriter {
 public:
-    /// A follower's `cursors` are where all areas start.
+    /// A follower's `cursors` are where all areas start. Its rows go to the `file`, if there is one.
     HistoryWriter(net::Loop& loop, const HistoryLayout& layout, const std::vector<std::string>& areas,
-                  HistoryCursors cursors);
+                  HistoryCursors cursors, FollowedFile* file);
 
     /// Waits while several of that area's are unwritten.
     void add(std::size_t area, HistoryLines lines);
@@ -42,13 +45,15 @@ private:
         bool has_ended = false;
         HistoryLines writing;
         std::size_t next_row = 0;
-        std::string told;  ///< What it has last said of incomplete rows.
+        std::set<std::string> told;  ///< The reasons of its gaps. A follower forgets those that have ended.
     };
 
+    /// Moves on to the next lines that wait, if any do.
+    bool take_lines(Area& area);
     /// Returns whether the area has a row to write.
     bool has_row(Area& area);
     [[nodiscard]] bool is_over(const Area& area);
-    void tell(Area& area, const std::string& incomplete);
+    void tell(Area& area, const std::vector<HistoryGap>& gaps);
     void write_as_they_come();
     void write_in_order();
     void write_waiting();
@@ -56,6 +61,7 @@ private:
     net::Loop& loop_;
     HistoryLayout layout_;
     HistoryCursors cursors_;
+    FollowedFile* file_;
     std::vector<Area> areas_;
     std::mutex mutex_;
     std::condition_variable has_room_;
@@ -64,7 +70,7 @@ private:
     bool was_complete_ = true;
 };
 
-/// To the standard output, in one call of the system where that can be. Throws std::system_error.
-void write_out(std::string_view text);
+/// In one call of the system where that can be. Throws std::system_error.
+void write_out(std::string_view text, int file = STDOUT_FILENO);
 
 }  // namespace punctual::cli

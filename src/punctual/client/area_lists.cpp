@@ -62,12 +62,17 @@ std::pair<std::size_t, std::string> locate(std::span<const AreaLists> areas, std
     throw BadInput(fmt::format("no area has {}{}", shown(name), advice_for(areas, name)));
 }
 
+bool has_loop(const Directory& lists, std::string_view name, FlowChoice::Removed removed) {
+    const auto is_it = [key = folded(name)](const std::string& loop) { return !key.empty() && folded(loop) == key; };
+    return std::ranges::any_of(lists.flows, is_it, &FlowEntry::loop) ||
+           (removed == FlowChoice::Removed::too && std::ranges::any_of(lists.last_rows, is_it, &LastRow::loop));
+}
+
 std::vector<std::pair<std::size_t, std::string>> locate_all(std::span<const AreaLists> areas, std::string_view name,
                                                             FlowChoice::Removed removed) {
     std::vector<std::pair<std::size_t, std::string>> found;
-    const auto is_it = [key = folded(name)](const FlowEntry& flow) { return !key.empty() && folded(flow.loop) == key; };
     for (std::size_t place = 0; place < areas.size(); ++place) {
-        if (std::ranges::any_of(areas[place].directory->flows, is_it)) found.emplace_back(place, name);
+        if (has_loop(*areas[place].directory, name, removed)) found.emplace_back(place, name);
     }
     if (!found.empty() && !split_name(names_of(areas), name).area) return found;
     return {locate(areas, name, [removed](const Directory& lists, std::string_view bare) {

@@ -24,7 +24,10 @@ struct AreaLists {
 std::pair<std::size_t, std::string> locate(std::span<const AreaLists> areas, std::string_view name,
                                            const std::function<bool(const Directory&, std::string_view)>& has);
 
-/// The same for a flow, loop or device, except that a bare loop is in every area that has it.
+/// Whether a flow is in that loop, or with `Removed::too` has been.
+bool has_loop(const Directory& lists, std::string_view name, FlowChoice::Removed removed);
+
+/// As `locate`, for a flow, loop or device, except that a bare loop is in every area that has it.
 std::vector<std::pair<std::size_t, std::string>> locate_all(std::span<const AreaLists> areas, std::string_view name,
                                                             FlowChoice::Removed removed = FlowChoice::Removed::no);
 

@@ -1,11 +1,12 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "punctual/wire/control.hpp"
+#include "punctual/controller/history_gaps.hpp"
 
 namespace punctual {
 
@@ -31,7 +32,8 @@ struct HistoryQuery {
 struct History {
     std::vector<HistoryRow> rows;  ///< Once each, in order.
     bool more = false;             ///< The limit was reached: ask again from the last serial plus one.
-    std::string incomplete;        ///< Why acknowledged rows may be missing. Empty if none is.
+    std::string incomplete;        ///< The reasons of the `gaps`.
+    std::vector<HistoryGap> gaps;  ///< None if it has every acknowledged row.
 };
 
 /// How far a scan that follows has come: it has given out those batches' rows from before `until`.
@@ -45,19 +47,32 @@ struct HistoryCursor {
         static auto fields(auto& self) { return std::tie(self.valve, self.ids); }
     };
 
+    /// Batches of which only the rows from before this `until` were given out, though they have later ones.
+    struct Unfinished {
+        UtcTime until;
+        Holdings batches;
+        static auto fields(auto& self) { return std::tie(self.until, self.batches); }
+    };
+
     UtcTime from = UtcTime::min();  ///< The scan's own.
     UtcTime until = UtcTime::min();
     Holdings batches;
     Holdings
         ahead;  ///< Those of them that it has given out whole, since the gateways' clocks have gone back behind them.
     std::vector<FailSafes> fail_safes;
+    /// A scan that resumes may move on before it can fetch these again, so they keep their own time.
+    std::vector<Unfinished> unfinished;
 
     /// Users store these.
     static auto fields(auto& self) {
-        return std::tie(self.from, self.until, self.batches, self.ahead, self.fail_safes);
+        return std::tie(self.from, self.until, self.batches, self.ahead, self.fail_safes, self.unfinished);
     }
     [[nodiscard]] bool has_passed(const BatchId& batch, UtcTime row) const {
-        return (row < until && batches.contains(batch)) || ahead.contains(batch);
+        if (ahead.contains(batch)) return true;
+        for (const Unfinished& some : unfinished) {
+            if (some.batches.contains(batch)) return row < some.until;
+        }
+        return row < until && batches.contains(batch);
     }
 };
 
@@ -72,13 +87,16 @@ struct HistoryScan {
     bool follows = false;  ///< It goes on with new rows, each about 3 s after its time, until `to`.
     std::optional<HistoryCursor>
         after;  ///< Of a page of an earlier scan that followed. Its `from` replaces this one's.
+    /// If set, it replaces `flows` by the lists in force, whenever those change.
+    std::function<NumberSet(const Directory&)> choose_flows;
 };
 
 struct HistoryPage {
     std::vector<HistoryRow> rows;
     HistoryCursor cursor;    ///< Just after these rows.
-    std::string incomplete;  ///< Why acknowledged rows may be missing here. A follower still gets those that turn up.
+    std::string incomplete;  ///< The reasons of the `gaps`.
     bool is_last = false;
+    std::vector<HistoryGap> gaps;  ///< A follower still gets the rows that turn up in them.
 };
 
 }  // namespace punctual

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "punctual/wire/history_rows.hpp"
+
 namespace punctual {
 namespace {
 
@@ -12,6 +14,10 @@ constexpr int segments_at_a_time = 1024;
 constexpr int rest_for_work = 3;
 /// Work that seems to call for more was a pause of the whole process.
 constexpr Duration longest_rest = 100ms;
+/// A client waits five times as long.
+constexpr int most_ticks_waited = 1s / beat_period;
+/// The log's index by date finds the segments of a span that begins no earlier in little time.
+constexpr Duration short_span = 1h;
 
 bool has_nothing_new(const Segment& segment, const wire::ScanRequest& request) {
     Holdings fresh = segment.batches;
@@ -27,12 +33,12 @@ bool is_of_arrivals(const wire::Batch& batch) {
 }
 
 wire::ScanReply select_rows(const std::vector<wire::Batch>& batches, const wire::ScanRequest& request,
-                            const Scope& scope) {
+                            const Scope& scope, UtcTime last_date) {
     wire::ScanReply reply;
     const bool wants_arrivals = request.kinds.contains(number(wire::RowKind::arrival));
     Buffer rows;
     for (const wire::Batch& batch : batches) {
-        if (request.known.contains(batch.id)) continue;
+        if (request.known.contains(batch.id) || batch.times.from > last_date) continue;
         if (batch.times.to < request.again_from && request.known_earlier.contains(batch.id)) continue;
         reply.covered.add(batch.id);
         if (!wants_arrivals && is_of_arrivals(batch)) continue;
@@ -73,7 +79,14 @@ void HistoryScanner::tick(Instant now) {
     };
     std::erase_if(waiting_, is_gone);
     std::erase_if(scans_, [&](const auto& scan) { return is_gone(scan.first); });
-    if (!log_.hangs()) return;
+    if (!log_.hangs()) {
+        for (const Key& key : waiting_) {
+            if (reading_since_ && key == waiting_.front()) continue;
+            if (Scan& scan = scans_.at(key); ++scan.ticks_waited > most_ticks_waited)
+                send(key, scan, {.reached = wire::within_range(UtcTime::min())});
+        }
+        return;
+    }
     // Each starts anew with its next request.
     while (!waiting_.empty()) {
         const Key key = waiting_.front();
@@ -99,7 +112,9 @@ void HistoryScanner::on_wakeup(Instant now) {
 }
 
 void HistoryScanner::work_on(Instant now, const Key& key, Scan& scan) {
-    if (scan.unread.empty() || scan.is_listing) list_some(now, scan);
+    scan.held.remove(log_.damaged());
+    if (scan.unread.empty() && !scan.is_listing && !scan.only_round) begin_round(now, scan);
+    list_some(now, scan);
     for (int skipped = 0; !scan.is_listing && !scan.unread.empty() && skipped < segments_at_a_time; ++skipped) {
         const Unread next = scan.unread.extract(scan.unread.begin()).mapped();
         const Segment* segment = log_.segment_from(next.segment);
@@ -110,23 +125,52 @@ void HistoryScanner::work_on(Instant now, const Key& key, Scan& scan) {
         });
     }
     worked_at_ = now;
+    if (!scan.is_listing && scan.unread.empty()) list_some(now, scan);
     if (!scan.is_listing && scan.unread.empty()) answer(key, scan, {});
 }
 
+void HistoryScanner::begin_round(Instant now, Scan& scan) {
+    scan.is_listing = true;
+    Holdings gained = scan.listed_to > 0 ? log_.holdings() : Holdings{};
+    gained.remove(std::exchange(scan.held, log_.holdings()));
+    for (LogPosition position = scan.listed_to; !gained.empty();) {
+        const Segment* segment = log_.segment_from(position);
+        if (segment == nullptr) break;
+        gained.remove(segment->batches);
+        position = segment->to;
+    }
+    // Batches that have become readable again are back in segments that were listed before.
+    if (!gained.empty()) scan.listed_to = 0;
+    if (scan.listed_to > 0 || scan.request.span.from < clock_.utc(now) - short_span) return;
+    scan.listed_to = log_.end();
+    for (const BatchLog::Extent& extent : log_.overlapping(scan.request.span))
+        scan.listed_to = std::min(scan.listed_to, extent.from);
+}
+
 void HistoryScanner::list_some(Instant now, Scan& scan) {
-    const wire::TimeSpan span = log_.widened(scan.request.span);
+    if (!scan.is_listing && (!scan.only_round || scan.has_listed_last)) return;
+    wire::TimeSpan span = log_.widened(scan.request.span);
+    if (scan.only_round) {
+        span.to = std::min(span.to, scan.only_round->date);
+        scan.has_listed_last |= scan.unread.empty();
+    }
     scan.is_listing = true;
     for (int listed = 0; listed < segments_at_a_time; ++listed) {
         const Segment* segment = log_.segment_from(scan.listed_to);
-        if (segment == nullptr) {
+        // The last segment keeps growing, so a round that is under way lists it only once more.
+        if (segment == nullptr || (scan.only_round && !scan.has_listed_last && segment->to == log_.end())) {
             scan.is_listing = false;
+            if (scan.only_round) return;
             scan.listed_at = clock_.utc(now);
+            if (!scan.request.follows) scan.only_round = {scan.listed_to, std::max(scan.listed_at, scan.latest_listed)};
             scan.standing = {};
             return qualify(scan);
         }
         const BatchLog::Extent extent{std::max(segment->from, scan.listed_to), segment->to};
-        if (segment->times && segment->times->overlaps(span))
+        if (segment->times && segment->times->overlaps(span)) {
             scan.unread.emplace(segment->times->from, Unread{extent, segment->from});
+            scan.latest_listed = std::max(scan.latest_listed, segment->latest());
+        }
         scan.listed_to = segment->to;
     }
 }
@@ -143,22 +187,33 @@ void HistoryScanner::on_read(Instant now, const Key& key, const Unread& read, co
     // The log takes note of damage only in a read from a segment's start.
     if (!whole && read.extent.from > read.segment)
         scan.unread.emplace(scan.request.span.from, Unread{{read.segment, read.extent.to}, read.segment});
-    answer(key, scan, select_rows(batches, scan.request, client->scope));
+    scan.held.remove(log_.damaged());
+    const bool is_added = scan.only_round && read.extent.from >= scan.only_round->position;
+    const UtcTime last_date = is_added ? scan.only_round->date : UtcTime::max();
+    list_some(now, scan);
+    answer(key, scan, select_rows(batches, scan.request, client->scope, last_date));
 }
 
 void HistoryScanner::qualify(Scan& scan) const {
     stores_.qualify(scan.request.awaited, scan.request.kind, scan.standing);
 }
 
-void HistoryScanner::answer(const Key& key, Scan& scan, wire::ScanReply reply) {
-    std::erase(waiting_, key);
-    qualify(scan);
+void HistoryScanner::send(const Key& key, Scan& scan, wire::ScanReply reply) {
+    scan.ticks_waited = 0;
     reply.scan = key.second;
-    if (!scan.unread.empty()) reply.reached = scan.unread.begin()->first;
     reply.listed_at = scan.listed_at;
     reply.standing = scan.standing;
     outlet_.send(key.first, reply);
-    if (!reply.reached && !scan.request.follows) scans_.erase(key);
+}
+
+void HistoryScanner::answer(const Key& key, Scan& scan, wire::ScanReply reply) {
+    std::erase(waiting_, key);
+    qualify(scan);
+    if (!scan.unread.empty()) reply.reached = scan.unread.begin()->first;
+    if (scan.is_listing) reply.reached = wire::within_range(UtcTime::min());
+    const bool has_ended = !reply.reached && !scan.request.follows;
+    send(key, scan, std::move(reply));
+    if (has_ended) scans_.erase(key);
 }
 
 }  // namespace punctual

@@ -13,9 +13,6 @@ constexpr std::size_t max_page_bytes = std::size_t{2} << 20;
 constexpr std::uint32_t max_audit_page_rows = 2'000;
 // Every page carries them all.
 constexpr std::size_t max_changes = 10'000;
-// A controller's mark reaches the gateways within this, or else they have set its grants aside. So a reading's own row
-// tells of every mark that is older.
-constexpr Duration mark_memory = 15s;
 
 auto subject(const wire::HistoryRequest& request) {
     return std::tie(request.flow, request.kind, request.from, request.to, request.with_carried, request.with_changes);
@@ -29,6 +26,10 @@ bool is_wanted(const wire::HistoryRequest& request, wire::RowKind kind) {
            (request.with_carried && (kind == wire::RowKind::carried || kind == wire::RowKind::arrival));
 }
 
+bool bears_on(const wire::HistoryRequest& request, wire::RowKind dropped) {
+    return dropped == request.kind || (dropped == wire::RowKind::fail_safe && dropped == request.with_changes);
+}
+
 wire::TimeSpan searched(const wire::HistoryRequest& request) {
     return {request.from - margin(request), request.to + margin(request) - 1us};
 }
@@ -36,7 +37,8 @@ wire::TimeSpan searched(const wire::HistoryRequest& request) {
 /// With the times of the changes that bear on the rows.
 wire::TimeSpan read_for(const wire::HistoryRequest& request) {
     const wire::TimeSpan rows = searched(request);
-    return request.with_changes == wire::RowKind::status ? wire::TimeSpan{rows.from - mark_memory, rows.to} : rows;
+    return request.with_changes == wire::RowKind::status ? wire::TimeSpan{rows.from - wire::mark_memory, rows.to}
+                                                         : rows;
 }
 
 }  // namespace
@@ -59,6 +61,7 @@ void HistorySearch::start() {
     if (subject(request) != subject(surveyed_)) {
         survey_.clear();
         changes_.emplace();
+        dropped_.clear();
     }
     surveyed_ = request;
     // What repair brings while the disk is being read may be missed, so a gap that closes meanwhile still counts.
@@ -114,20 +117,14 @@ void HistorySearch::on_short_read(const BatchLog::Extent& extent) {
 void HistorySearch::take(const BatchLog::Extent& extent, const std::vector<wire::Batch>& batches) {
     const wire::HistoryRequest& request = requests_.front();
     std::optional<std::pair<Serial, Serial>> range;
-    bool tells_of_loss = false;
     for (const wire::Batch& batch : batches) {
         for_each_row(batch, [&](const BatchRow& row) {
             const UtcTime at = row.at(batch);
             if (row.flow != request.flow) return;
             const wire::TimeSpan times{at, at + row.uncertainty};
-            if (row.kind == wire::RowKind::dropped && times.overlaps(span())) {
-                if (row.code != number(wire::RowKind::fail_safe)) {
-                    tells_of_loss |= row.code == number(request.kind);
-                } else if (request.kind == wire::RowKind::fail_safe ||
-                           request.with_changes == wire::RowKind::fail_safe) {
-                    take_change(row.whole(batch));
-                }
-            }
+            if (row.kind == wire::RowKind::dropped && times.overlaps(span()) &&
+                bears_on(request, wire::RowKind{row.code}))
+                take_dropped(row.whole(batch));
             if (row.kind == request.with_changes && times.overlaps(read_for(request))) take_change(row.whole(batch));
             if (!is_wanted(request, row.kind) || !times.overlaps(searched(request))) return;
             const auto [lowest, highest] = range.value_or(std::pair{row.serial, row.serial});
@@ -135,11 +132,14 @@ void HistorySearch::take(const BatchLog::Extent& extent, const std::vector<wire:
             if (row.serial >= request.from_serial) add_to_page(row.whole(batch));
         });
     }
-    if (tells_of_loss) {
-        reply_.loss = wire::loss_of_dropped(request.kind);
-    } else {
-        survey_[extent.from] = {extent.to, range};
-    }
+    survey_[extent.from] = {extent.to, range};
+}
+
+void HistorySearch::take_dropped(const wire::HistoryRow& row) {
+    wire::HistoryRow& all = dropped_.try_emplace({row.code, row.text}, row).first->second;
+    const UtcTime end = std::max(all.at + all.uncertainty, row.at + row.uncertainty);
+    all.at = std::min(all.at, row.at);
+    all.uncertainty = end - all.at;
 }
 
 void HistorySearch::add_to_page(wire::HistoryRow row) {
@@ -161,6 +161,7 @@ void HistorySearch::finish() {
     if (changes_) {
         for (const auto& [serial, change] : *changes_) reply_.changes.push_back(change);
     }
+    for (const auto& [cause, dropped] : dropped_) reply_.changes.push_back(dropped);
     std::size_t bytes = 0;
     for (auto& [serial, alike] : rows_) {
         if (bytes > max_page_bytes) {

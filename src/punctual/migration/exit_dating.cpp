@@ -14,7 +14,7 @@ void ExitDating::beat() {
         next_dating_ = around_.now + std::exchange(dating_wait_, 2 * dating_wait_);
         const std::optional<Duration> error = dates_differ_by(around_.gateways, around_.now);
         const bool has_it = !answer.rows.empty() && answer.rows.front().serial == bound.serial;
-        if (!error || (!has_it && !answer.incomplete.empty())) return;
+        if (!error || (!has_it && !answer.gaps.empty())) return;
         around_.undated_exits.erase(controller);
         if (answer.rows.empty()) return;
         const UtcTime latest = answer.rows.front().at + answer.rows.front().uncertainty + bound.period + *error;

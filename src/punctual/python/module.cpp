@@ -282,8 +282,10 @@ py::tuple history(Session& session, const std::string& name, RowKind kind, std::
     });
     const History page = await(session, std::move(coming));
     const bool more = page.more && !page.rows.empty();
+    py::list reasons;
+    for (const HistoryGap& gap : page.gaps) reasons.append(gap.reason);
     return py::make_tuple(to_python(page.rows, flow, kind, formats.value()),
-                          more ? std::optional(page.rows.back().serial + 1) : std::nullopt, page.incomplete);
+                          more ? std::optional(page.rows.back().serial + 1) : std::nullopt, reasons);
 }
 
 void translate(std::exception_ptr thrown) {

@@ -147,7 +147,7 @@ void HistoryChecker::check_answer(const Question& question, const History& histo
     if (!asks_about_gone_) {
         ++tally_.answers;
         tally_.rows += history.rows.size();
-        tally_.unsure += history.incomplete.empty() ? 0 : 1;
+        tally_.unsure += history.gaps.empty() ? 0 : 1;
     }
 
     const auto& messages = ledger_.messages(question.flow);
@@ -165,13 +165,16 @@ void HistoryChecker::check_answer(const Question& question, const History& histo
         check_time(question, row, message.sent);
     }
     // A valve's forgetting excuses no missing receipt.
-    const bool has_forgotten = history.incomplete.find("forgot fail-safe actions") != std::string::npos;
-    const std::string warning = has_forgotten ? "" : history.incomplete;
+    std::vector<HistoryGap> gaps = history.gaps;
+    const bool has_forgotten = std::erase_if(gaps, [](const HistoryGap& gap) {
+                                   return gap.cause == HistoryGap::Cause::forgotten_fail_safes;
+                               }) > 0;
+    const std::string warning = reasons_of(gaps);
     check_gaps(question, returned, !warning.empty());
     check_warning(question, warning);
     check_fail_safes(question, history);
     if (has_forgotten) check_forgetting(question);
-    if (history.incomplete.empty())
+    if (history.gaps.empty())
         check_missing_fail_safes(question, std::ranges::count(history.rows, RowKind::fail_safe, &HistoryRow::kind));
 }
 

@@ -40,12 +40,6 @@ HistoryRow dropped_row(FlowId flow, RowKind kind, TimeSpan span) {
             .code = number(kind)};
 }
 
-const char* loss_of_dropped(RowKind kind) {
-    return kind == RowKind::fail_safe
-               ? "the valve restarted, or was long cut off, and forgot fail-safe actions of this time"
-               : "a controller could store no rows for so long that it dropped some of this time";
-}
-
 UtcTime within_range(UtcTime time) {
     const Duration most{codec::max_ticks};
     return std::clamp(time, UtcTime{-most}, UtcTime{most});

@@ -20,6 +20,10 @@ inline constexpr std::uint8_t after_clock_step = 1;
 /// A bit in the `code` of a reading: no controller had its flow admitted, as far as the gateway knew.
 inline constexpr std::uint8_t heard_unadmitted = 2;
 
+/// A controller's mark reaches the gateways within this, or else they have set its grants aside. So a reading's own row
+/// tells of every mark that is older.
+inline constexpr Duration mark_memory = 15s;
+
 /// From a row's date to that of a possible copy: the least and the most, in seconds.
 using DateShift = std::pair<std::int64_t, std::int64_t>;
 using DateShifts = std::set<DateShift>;
@@ -29,8 +33,6 @@ using DateShifts = std::set<DateShift>;
 
 /// Says that rows of that kind and time may never have been stored.
 [[nodiscard]] HistoryRow dropped_row(FlowId flow, RowKind kind, TimeSpan span);
-/// What such a row means for an answer.
-[[nodiscard]] const char* loss_of_dropped(RowKind kind);
 
 /// The nearest time that a message can hold.
 [[nodiscard]] UtcTime within_range(UtcTime time);

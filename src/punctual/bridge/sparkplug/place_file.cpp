@@ -5,14 +5,17 @@
 #include <boost/crc.hpp>
 
 #include "punctual/host/log_line.hpp"
+#include "punctual/migration/history_cursor.hpp"
 #include "punctual/plant/plant.hpp"
 
 namespace punctual::bridge::sparkplug {
 namespace {
 
 /// A change of `StoredPlace` needs another version here, and a reader of this one.
-constexpr std::string_view place_heading = "punctual sparkplug place 1\n";
+constexpr std::string_view place_heading = "punctual sparkplug place 2\n";
+constexpr std::string_view place_heading_of_040 = "punctual sparkplug place 1\n";
 
+template <class Cursor>
 struct StoredPlace {
     struct Series {
         Bookmark::Series key;
@@ -20,30 +23,36 @@ struct StoredPlace {
         static auto fields(auto& self) { return std::tie(self.key.flow, self.key.of_fail_safes, self.serials); }
     };
     std::uint8_t next_session = 0;
-    HistoryCursor cursor;
+    Cursor cursor;
     std::vector<Series> beyond;
     static auto fields(auto& self) { return std::tie(self.next_session, self.cursor, self.beyond); }
 };
 
-std::string text_of_place(const Place& place) {
-    StoredPlace stored{place.next_session, place.bookmark.cursor};
-    for (const auto& [key, serials] : place.bookmark.beyond) stored.beyond.push_back({key, serials});
+template <class Cursor>
+std::string text_of_stored(std::string_view heading, const StoredPlace<Cursor>& stored) {
     Buffer bytes = encoded(stored);
     boost::crc_32_type crc;
     crc.process_bytes(bytes.data(), bytes.size());
     encode(bytes, std::uint32_t{crc.checksum()});
-    return std::string(place_heading).append(bytes.begin(), bytes.end());
+    return std::string(heading).append(bytes.begin(), bytes.end());
 }
 
-std::optional<Place> place_in(const std::string& text) {
-    if (!text.starts_with(place_heading)) return std::nullopt;
-    const Buffer bytes(text.begin() + place_heading.size(), text.end());
+std::string text_of_place(const Place& place) {
+    StoredPlace<HistoryCursor> stored{place.next_session, place.bookmark.cursor};
+    for (const auto& [key, serials] : place.bookmark.beyond) stored.beyond.push_back({key, serials});
+    return text_of_stored(place_heading, stored);
+}
+
+template <class Cursor>
+std::optional<Place> place_in(const std::string& text, std::string_view heading) {
+    if (!text.starts_with(heading)) return std::nullopt;
+    const Buffer bytes(text.begin() + std::ssize(heading), text.end());
     codec::Decoder decoder(bytes);
-    StoredPlace stored;
+    StoredPlace<Cursor> stored;
     decoder.take(stored);
     Place place{{stored.cursor}, stored.next_session};
     for (const auto& [key, serials] : stored.beyond) place.bookmark.beyond[key] = serials;
-    return decoder.ok() && text_of_place(place) == text ? std::optional(place) : std::nullopt;
+    return decoder.ok() && text_of_stored(heading, stored) == text ? std::optional(place) : std::nullopt;
 }
 
 }  // namespace
@@ -59,7 +68,9 @@ PlaceFile::PlaceFile(std::filesystem::path path) : path_(std::move(path)) {
 
 std::optional<Place> PlaceFile::read() const {
     if (!exists(path_)) return std::nullopt;
-    if (auto place = place_in(net::read_file(path_))) return place;
+    const std::string text = net::read_file(path_);
+    if (auto place = place_in<HistoryCursor>(text, place_heading)) return place;
+    if (auto place = place_in<migration::CursorOf040>(text, place_heading_of_040)) return place;
     throw BadInput(
         fmt::format("{}: is damaged, or no file of `mqtt --sparkplug`. Without it, the bridge begins at the present",
                     path_.string()));

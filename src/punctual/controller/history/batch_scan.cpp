@@ -73,12 +73,12 @@ std::optional<BatchScan::Progress> BatchScan::progress(Instant now) {
         progress.listed_at = std::min(progress.listed_at.value_or(source.listed_at), source.listed_at);
         replies[gateway] = source.standing;
     }
-    progress.doubt = doubt_about(replies, directory_, gateways_);
+    progress.gaps = gaps_in(replies, request_.awaited, directory_, gateways_);
     const auto is_absent = [&](const DeviceEntry& device) {
         return device.role == Role::gateway && !replies.contains(device.address) &&
                may_hold_copies(directory_, gateways_, device.address);
     };
-    const bool is_short = !progress.doubt.empty() && std::ranges::any_of(directory_.devices, is_absent);
+    const bool is_short = !progress.gaps.empty() && std::ranges::any_of(directory_.devices, is_absent);
     short_since_ = is_short ? std::min(short_since_, now) : never;
     if (is_short && now < short_since_ + returning_time) return std::nullopt;
     return progress;

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "punctual/controller/gateway_links.hpp"
+#include "punctual/controller/history_gaps.hpp"
 #include "punctual/wire/batch_rows.hpp"
 
 namespace punctual::control {
@@ -18,7 +19,7 @@ public:
         UtcTime reached =
             UtcTime::max();  ///< Of what the gateways had when they listed it, all earlier rows have come.
         std::optional<UtcTime> listed_at;  ///< The earliest of those listings, unless no gateway answers.
-        std::string doubt;                 ///< Why acknowledged rows may be missing all the same.
+        std::vector<HistoryGap> gaps;      ///< Why acknowledged rows may be missing all the same.
     };
 
     BatchScan(GatewayLinks& gateways, const Directory& directory, wire::ScanRequest request)

@@ -9,13 +9,15 @@ namespace punctual::control {
 void FlowChanges::take(wire::HistoryReply& reply) {
     for (HistoryRow& change : reply.changes) {
         if (change.kind == RowKind::dropped) {
-            lacks_actions_ = true;
+            add_gap(gaps_, gap_of(change));
         } else {
-            add_once(changes_, std::move(change));
+            add(std::move(change));
         }
     }
     too_many_ = too_many_ || reply.too_many_changes;
 }
+
+void FlowChanges::add(HistoryRow change) { add_once(changes_, std::move(change)); }
 
 void Admissions::add(const HistoryRow& change) {
     // After the clocks have been set back, the later change holds from its own date.
@@ -34,16 +36,12 @@ void Admissions::mark(HistoryRow& reading) const {
 
 void FlowChanges::mark(std::vector<HistoryRow>& readings) const {
     Admissions admissions;
-    if (!too_many_) {
-        for (const auto& [serial, change] : changes_) admissions.add(change);
-    }
+    for (const auto& [serial, change] : changes_) admissions.add(change);
     for (HistoryRow& reading : readings) admissions.mark(reading);
 }
 
 void FlowChanges::interleave(History& answer, const HistoryQuery& query, const HistoryRow* next,
                              Duration deadline) const {
-    if (too_many_ && answer.incomplete.empty())
-        answer.incomplete = "the valve failed safe too often to list that among its commands: ask for a shorter time";
     std::vector<const HistoryRow*> actions;
     for (const auto& [id, action] : changes_) {
         const bool is_of_earlier_answer =

@@ -23,8 +23,11 @@ private:
 class FlowChanges {
 public:
     void take(wire::HistoryReply& reply);
-    /// Whether the valve has forgotten actions of that time.
-    [[nodiscard]] bool lacks_actions() const { return lacks_actions_; }
+    /// What the `dropped` rows of that time say.
+    [[nodiscard]] const std::vector<HistoryGap>& gaps() const { return gaps_; }
+    /// Whether the gateways have left them out. They must then be asked for by themselves, and given to `add`.
+    [[nodiscard]] bool are_too_many() const { return too_many_; }
+    void add(HistoryRow change);
 
     /// As `Admissions::mark`.
     void mark(std::vector<HistoryRow>& readings) const;
@@ -35,7 +38,7 @@ public:
 private:
     std::map<Serial, HistoryRow> changes_;
     bool too_many_ = false;
-    bool lacks_actions_ = false;
+    std::vector<HistoryGap> gaps_;
 };
 
 }  // namespace punctual::control

@@ -12,11 +12,18 @@ namespace {
 constexpr Duration holding_time = writing_time + 1s;
 /// With more late rows than this, it fetches no others until they are judged.
 constexpr std::size_t most_late_rows = 100'000;
+/// A follower gets a page at least this often, so that its cursor moves while no row comes.
+constexpr Duration longest_quiet = 1min;
 
 HistoryScan within_range(HistoryScan scan) {
     scan.from = wire::within_range(scan.after ? scan.after->from : scan.from);
     scan.to = wire::within_range(scan.to);
     return scan;
+}
+
+wire::TimeSpan times_of(const std::vector<HistoryRow>& rows) {
+    const auto [first, last] = std::ranges::minmax_element(rows, {}, &HistoryRow::at);
+    return {first->at, last->at};
 }
 
 }  // namespace
@@ -25,15 +32,34 @@ HistoryFeed::HistoryFeed(GatewayLinks& gateways, const Directory& directory, std
                          HistoryScan scan, std::function<void(HistoryPage)> take)
     : scan_(within_range(std::move(scan))),
       take_(std::move(take)),
-      lent_{gateways, directory, scan_, valves_, last_scan_id},
-      resumed_(scan_.after.value_or(HistoryCursor{})),
-      until_(wire::within_range(resumed_.until)),
-      fetch_(gateways, directory, first_request(++last_scan_id)) {
-    move_to(until_);
+      lent_{gateways, directory, scan_, valves_, last_scan_id} {
+    follow_lists();
+    start_from(scan_.after.value_or(HistoryCursor{}));
     for (const auto& [valve, ids] : resumed_.fail_safes) {
         given_fail_safes_[valve].ids.add(ids);
         given_fail_safes_[valve].latest = ids;
     }
+}
+
+void HistoryFeed::start_from(HistoryCursor cursor) {
+    must_start_anew_ = false;
+    resumed_ = std::move(cursor);
+    last_page_until_ = until_ = wire::within_range(resumed_.until);
+    fetch_ = std::make_unique<BatchScan>(lent_.gateways, lent_.directory, first_request(++lent_.last_scan_id));
+    window_ = std::make_unique<RowWindow>(scan_, lent_.directory, valves_);
+    ahead_ = resumed_.ahead;
+    unbegun_ = {};
+    misdated_.clear();
+    aside_.clear();
+    move_to(until_);
+}
+
+// The gateways have filtered what a follower has in hand by the old choice, and by what its credential then allowed.
+void HistoryFeed::follow_lists() {
+    if (std::exchange(lists_version_, lent_.directory.version) == lent_.directory.version) return;
+    valves_ = valves_of(lent_.directory);
+    if (scan_.choose_flows) scan_.flows = scan_.choose_flows(lent_.directory);
+    must_start_anew_ = scan_.follows && until_ < scan_.to;
 }
 
 wire::ScanRequest HistoryFeed::request_for_kinds() const {
@@ -61,15 +87,18 @@ wire::ScanRequest HistoryFeed::first_request(std::uint64_t id) const {
     request.awaited = {scan_.from, scan_.to - 1us};
     request.known = resumed_.ahead;
     request.known_earlier = resumed_.batches;
+    for (const auto& [until, batches] : resumed_.unfinished) request.known_earlier.remove(batches);
     request.again_from = until_ - RowWindow::look_back;
     return request;
 }
 
 void HistoryFeed::on_reply(Instant now, const GatewayLink& from, const wire::ScanReply& reply) {
     if (has_ended_) return;
+    follow_lists();
     if (late_) late_->on_reply(now, from, reply);
-    if (reply.scan == fetch_.id()) {
-        for (const wire::Batch& batch : fetch_.on_reply(now, from, reply)) take_in(now, batch, reply.listed_at);
+    if (distant_) distant_->on_reply(now, from, reply);
+    if (reply.scan == fetch_->id()) {
+        for (const wire::Batch& batch : fetch_->on_reply(now, from, reply)) take_in(now, batch, reply.listed_at);
     }
     poll(now);
 }
@@ -77,41 +106,54 @@ void HistoryFeed::on_reply(Instant now, const GatewayLink& from, const wire::Sca
 void HistoryFeed::take_in(Instant now, const wire::Batch& batch, UtcTime listed_at) {
     if (ahead_.contains(batch.id)) return;
     Aside taken{.id = batch.id, .came_at = now};
-    bool is_late = false;
     for_each_row(batch, [&](const BatchRow& stored) {
+        if (scan_.flows && !scan_.flows->contains(number(stored.flow))) return;
         HistoryRow row = stored.whole(batch);
-        if (resumed_.has_passed(batch.id, row.at)) return window_.add(std::move(row), RowWindow::Standing::given);
-        is_late |= row.at < until_;
-        taken.is_ahead |= scan_.follows && row.at > listed_at + RowWindow::look_back;
-        if (!RowWindow::distant_dates(row).empty()) taken.wait_until = batch.times.to;
+        if (resumed_.has_passed(batch.id, row.at)) return window_->add(std::move(row), RowWindow::Standing::given);
         taken.rows.push_back(std::move(row));
     });
-    if (is_late || taken.is_ahead || taken.wait_until) return aside_.push_back(std::move(taken));
-    if (scan_.follows && !taken.rows.empty())
-        unbegun_.add(batch.id, std::ranges::min(taken.rows, {}, &HistoryRow::at).at);
-    for (HistoryRow& row : taken.rows) window_.add(std::move(row), RowWindow::Standing::due);
+    if (taken.rows.empty()) return;
+    const wire::TimeSpan times = times_of(taken.rows);
+    taken.is_ahead = scan_.follows && times.to > listed_at + RowWindow::look_back;
+    if (times.from < until_ || taken.is_ahead) return aside_.push_back(std::move(taken));
+    if (scan_.follows) unbegun_.add(batch.id, times);
+    for (HistoryRow& row : taken.rows) {
+        const bool is_new = scan_.follows && row.at + RowWindow::look_back > listed_at;
+        add_due(std::move(row), is_new ? now + holding_time : now);
+    }
+}
+
+void HistoryFeed::add_due(HistoryRow row, Instant ready_at) {
+    if (!RowWindow::distant_dates(row).empty() && window_->is_asked_for(row))
+        misdated_.emplace(row.at, Misdated{row, ready_at});
+    window_->add(std::move(row), RowWindow::Standing::due);
 }
 
 void HistoryFeed::poll(Instant now) {
     if (has_ended_) return;
-    if (std::exchange(valves_version_, lent_.directory.version) != lent_.directory.version)
-        valves_ = valves_of(lent_.directory);
+    follow_lists();
+    const bool has_read_distant = distant_ && distant_->advance(now);
+    if (has_read_distant) distant_.reset();
+    if (must_start_anew_ && !is_busy()) {
+        start_from(cursor());
+    } else if (has_read_distant) {
+        move_on(now);
+    }
     std::size_t late_rows = 0;
-    for (const Aside& batch : aside_) late_rows += is_passed(batch) ? batch.rows.size() : 0;
-    if (!late_ && late_rows < most_late_rows) fetch_.ask(now);
-    if (!late_) move_on(now);
-    if (!late_) start_late_rows(now);
+    for (const Aside& batch : aside_) late_rows += batch.rows.size();
+    if (!is_busy() && late_rows < most_late_rows) fetch_->ask(now);
+    if (!is_busy()) move_on(now);
+    if (!is_busy()) start_late_rows(now);
     if (auto page = late_ ? late_->advance(now) : std::nullopt) {
         late_.reset();
         hand_over(std::move(*page));
     }
-    has_ended_ = until_ >= (scan_.follows ? scan_.to : UtcTime::max()) && !late_ &&
-                 std::ranges::none_of(aside_, std::bind_front(&HistoryFeed::is_passed, this));
+    has_ended_ = until_ >= (scan_.follows ? scan_.to : UtcTime::max()) && !is_busy() && aside_.empty();
     if (has_ended_) hand_over({.is_last = true});
 }
 
 void HistoryFeed::move_on(Instant now) {
-    const std::optional<BatchScan::Progress> progress = fetch_.progress(now);
+    std::optional<BatchScan::Progress> progress = fetch_->progress(now);
     if (!progress) return;
     UtcTime until = progress->reached == UtcTime::max() ? UtcTime::max() : progress->reached - RowWindow::reach;
     UtcTime settled = UtcTime::max();
@@ -120,32 +162,63 @@ void HistoryFeed::move_on(Instant now) {
     } else if (progress->listed_at) {
         settled = *progress->listed_at - writing_time;
     }
-    move_to(std::max(until_, until));
+    const bool is_set_back = scan_.follows && progress->reached == UtcTime::max() && progress->listed_at &&
+                             *progress->listed_at + RowWindow::look_back < until_;
+    const bool meets_misdated = !misdated_.empty() && (is_set_back || misdated_.begin()->first < until);
+    move_to(std::max(until_, meets_misdated ? std::min(until, misdated_.begin()->first) : until));
     HistoryPage page;
-    if (scan_.follows && progress->reached == UtcTime::max() && progress->listed_at &&
-        *progress->listed_at + RowWindow::look_back < until_) {
-        // The clocks have been set back. All that is in hand goes out, and the scan goes on from the new time.
-        window_.take(UtcTime::max(), settled, page);
+    if (is_set_back && !meets_misdated) {
+        // All that is in hand goes out, and the scan goes on from the new time.
+        window_->take(UtcTime::max(), settled, page);
         unbegun_.pass(UtcTime::max());
-        ahead_ = cursor().batches;
-        resumed_ = {};
+        HistoryCursor reached = cursor();
+        ahead_ = std::move(reached.batches);
+        resumed_ = {.unfinished = std::move(reached.unfinished)};
+        for (const auto& [their_until, batches] : resumed_.unfinished) ahead_.remove(batches);
         move_to(*progress->listed_at - holding_time);
     }
-    window_.take(until_, settled, page);
-    if (std::exchange(doubt_, progress->doubt) != progress->doubt || !page.rows.empty() || !page.incomplete.empty())
-        hand_over(std::move(page));
+    window_->take(until_, settled, page);
+    const bool has_news = reasons_of(gaps_) != reasons_of(progress->gaps) || !page.rows.empty() || !page.gaps.empty();
+    gaps_ = std::move(progress->gaps);
+    if (has_news || (scan_.follows && until_ - longest_quiet >= last_page_until_)) hand_over(std::move(page));
+    if (meets_misdated) read_distant_dates(now);
 }
 
 void HistoryFeed::move_to(UtcTime until) {
     until_ = until;
     unbegun_.pass(until);
-    fetch_.await_from(std::min(std::max(until, scan_.from), scan_.to - 1us));
+    fetch_->await_from(std::min(std::max(until, scan_.from), scan_.to - 1us));
+}
+
+// Rows beyond `reach` are left for later, since one that is given out before them may have left the window by then.
+void HistoryFeed::read_distant_dates(Instant now) {
+    const UtcTime last = misdated_.begin()->first + RowWindow::reach;
+    wire::ScanRequest request = request_for_kinds();
+    std::vector<wire::TimeSpan> spans;
+    std::multimap<std::pair<FlowId, Serial>, UtcTime> groups;
+    for (; !misdated_.empty(); misdated_.erase(misdated_.begin())) {
+        const auto& [row, ready_at] = misdated_.begin()->second;
+        if (row.at >= last || now < ready_at) break;
+        request.flows.add(number(row.flow));
+        groups.emplace(std::pair(row.flow, row.serial), row.at);
+        for (const wire::TimeSpan& date : RowWindow::distant_dates(row))
+            spans.push_back({date.from - RowWindow::reach, date.to + RowWindow::reach});
+    }
+    if (groups.empty()) return;
+    const auto take = [this, groups = std::move(groups), before = cursor()](const BatchId& batch,
+                                                                            const HistoryRow& row) {
+        using enum RowWindow::Standing;
+        if (row.kind == RowKind::status) return;
+        for (auto [group, end] = groups.equal_range({row.flow, row.serial}); group != end; ++group) {
+            if (abs(row.at - group->second) > RowWindow::reach)
+                window_->add_at(group->second, row, before.has_passed(batch, row.at) ? given : other);
+        }
+    };
+    distant_.emplace(lent_, std::move(request), std::move(spans), take).advance(now);
 }
 
 void HistoryFeed::start_late_rows(Instant now) {
-    const auto must_wait = [&](const Aside& batch) {
-        return !is_passed(batch) || (scan_.follows && now < batch.came_at + holding_time);
-    };
+    const auto must_wait = [&](const Aside& batch) { return scan_.follows && now < batch.came_at + holding_time; };
     if (std::ranges::all_of(aside_, must_wait)) return;
     HistoryCursor before = cursor();
     wire::ScanRequest request = request_for_kinds();
@@ -156,27 +229,41 @@ void HistoryFeed::start_late_rows(Instant now) {
         unbegun_.begin(batch.id);
         if (batch.is_ahead) ahead_.add(batch.id);
         for (const HistoryRow& row : batch.rows) {
-            using enum RowWindow::Standing;
-            const bool is_late = batch.is_ahead || row.at < until_;
-            if (is_late) rows.push_back(row);
-            if (!is_late || (row.at + RowWindow::look_back >= until_ && row.at - RowWindow::look_back <= until_))
-                window_.add(row, is_late ? given : due);
+            if (!batch.is_ahead && row.at >= until_) {
+                add_due(row, now);
+                continue;
+            }
+            rows.push_back(row);
+            if (row.at + RowWindow::look_back >= until_ && row.at - RowWindow::look_back <= until_)
+                window_->add(row, RowWindow::Standing::given);
         }
         // A row that is not late may be the one that a late row gives way to, so its batch is read again.
-        if (rows.size() - rows_before == batch.rows.size()) request.known.add(batch.id);
+        if (rows.size() - rows_before == batch.rows.size()) {
+            request.known.add(batch.id);
+        } else if (scan_.follows) {
+            unbegun_.add(batch.id, times_of(batch.rows));
+        }
     }
+    unbegun_.pass(until_);
     std::erase_if(aside_, std::not_fn(must_wait));
     late_.emplace(lent_, std::move(rows), std::move(before), std::move(request));
 }
 
 HistoryCursor HistoryFeed::cursor() const {
-    HistoryCursor cursor{scan_.from, until_, fetch_.known(), ahead_};
+    Holdings aside;
+    for (const Aside& batch : aside_) aside.add(batch.id);
+    Holdings taken_up = fetch_->known();
+    taken_up.remove(aside);
+
+    HistoryCursor cursor{scan_.from, until_, taken_up, ahead_};
     unbegun_.remove_from(cursor.batches);
     cursor.batches.add(resumed_.batches);
     cursor.batches.add(ahead_);
-    Holdings aside;
-    for (const Aside& batch : aside_) aside.add(batch.id);
     cursor.batches.remove(aside);
+    cursor.unfinished = resumed_.unfinished;
+    for (auto& [until, batches] : cursor.unfinished) batches.remove(taken_up);
+    cursor.unfinished.push_back({until_, unbegun_.unfinished_among(cursor.batches)});
+    std::erase_if(cursor.unfinished, [](const HistoryCursor::Unfinished& some) { return some.batches.empty(); });
     for (const auto& [valve, given] : given_fail_safes_) cursor.fail_safes.push_back({valve, given.latest});
     return cursor;
 }
@@ -193,7 +280,9 @@ bool HistoryFeed::is_repeated_fail_safe(const HistoryRow& row) {
 void HistoryFeed::hand_over(HistoryPage page) {
     std::erase_if(page.rows, std::bind_front(&HistoryFeed::is_repeated_fail_safe, this));
     page.cursor = cursor();
-    if (!doubt_.empty()) page.incomplete = doubt_;
+    last_page_until_ = until_;
+    page.gaps.insert(page.gaps.begin(), gaps_.begin(), gaps_.end());
+    page.incomplete = reasons_of(page.gaps);
     calls_.emplace_back([take = take_, page = std::move(page)]() mutable { take(std::move(page)); });
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 
 #include "punctual/controller/history/late_rows.hpp"
 #include "punctual/controller/history/unbegun_batches.hpp"
@@ -24,13 +25,18 @@ public:
     std::vector<std::function<void()>> take_calls() { return std::exchange(calls_, {}); }
 
 private:
-    /// A batch with rows that the window has passed, or can't judge by itself.
+    /// A batch with rows that the window has passed.
     struct Aside {
         BatchId id;
         std::vector<HistoryRow> rows;
         Instant came_at;
-        std::optional<UtcTime> wait_until;  ///< The scan must first pass this time.
-        bool is_ahead = false;              ///< It is dated well after the present, which is not waited for.
+        bool is_ahead = false;  ///< It is dated well after the present, which is not waited for.
+    };
+
+    /// A row in the window with `distant_dates`. The scan does not pass it until those have been read.
+    struct Misdated {
+        HistoryRow row;
+        Instant ready_at;  ///< The other rows of its group are stored by then.
     };
 
     /// Each start of a valve has a run of ids.
@@ -39,13 +45,17 @@ private:
         NumberSet::Run latest;
     };
 
+    void start_from(HistoryCursor cursor);
+    void follow_lists();
     [[nodiscard]] wire::ScanRequest request_for_kinds() const;
     [[nodiscard]] wire::ScanRequest first_request(std::uint64_t id) const;
     void take_in(Instant now, const wire::Batch& batch, UtcTime listed_at);
+    void add_due(HistoryRow row, Instant ready_at);
     void move_on(Instant now);
     void move_to(UtcTime until);
     void start_late_rows(Instant now);
-    [[nodiscard]] bool is_passed(const Aside& batch) const { return batch.is_ahead || batch.wait_until < until_; }
+    void read_distant_dates(Instant now);
+    [[nodiscard]] bool is_busy() const { return late_ || distant_; }
     [[nodiscard]] HistoryCursor cursor() const;
     bool is_repeated_fail_safe(const HistoryRow& row);
     void hand_over(HistoryPage page);
@@ -53,18 +63,22 @@ private:
     HistoryScan scan_;
     std::function<void(HistoryPage)> take_;
     NumberSet valves_;
-    std::uint64_t valves_version_ = 0;
-    LateRows::Lent lent_;
+    std::uint64_t lists_version_ = 0;
+    bool must_start_anew_ = false;
+    ScanParts lent_;
     HistoryCursor resumed_;
     UtcTime until_;  ///< Earlier rows have been given out, but for those that are `aside_`.
-    BatchScan fetch_;
-    RowWindow window_{scan_, lent_.directory, valves_};
-    Holdings ahead_ = resumed_.ahead;
+    UtcTime last_page_until_;
+    std::unique_ptr<BatchScan> fetch_;
+    std::unique_ptr<RowWindow> window_;
+    Holdings ahead_;
     UnbegunBatches unbegun_;
+    std::multimap<UtcTime, Misdated> misdated_;
+    std::optional<SpanFetch> distant_;
     std::vector<Aside> aside_;
     std::optional<LateRows> late_;
     std::map<FlowId, GivenFailSafes> given_fail_safes_;
-    std::string doubt_;
+    std::vector<HistoryGap> gaps_;  ///< Those that hold for every page until the gateways say otherwise.
     bool has_ended_ = false;
     std::vector<std::function<void()>> calls_;
 };

@@ -21,6 +21,9 @@ constexpr Duration redial_time = 1s;
 // After a longer gap between its own calls, it is the reader that was silent.
 constexpr Duration longest_stall = 1s;
 constexpr Duration waking_time = 1500ms;
+
+wire::TimeSpan span_of(const HistoryQuery& query) { return {query.from, wire::within_range(query.to) - 1us}; }
+
 bool is_valve(const Directory& directory, FlowId flow) { return valves_of(directory).contains(number(flow)); }
 
 /// The kind of the changes that bear on the rows that a query asks for.
@@ -54,7 +57,8 @@ void HistoryReader::start(Instant now, const HistoryQuery& query, std::function<
         ask(now, std::move(job));
         return;
     }
-    job.answer.incomplete = fmt::format("{} other queries are still running", capacity);
+    job.answer.gaps.push_back(
+        {HistoryGap::Cause::unanswered, fmt::format("{} other queries are still running", capacity), span_of(query)});
     finish(std::move(job));
 }
 
@@ -153,7 +157,7 @@ void HistoryReader::ask(Instant now, Job job) {
 
 void HistoryReader::end_page(Instant now, Job job) {
     History& answer = job.answer;
-    if (answer.incomplete.empty()) answer.incomplete = doubt(job);
+    for (HistoryGap& gap : doubt(job)) add_gap(answer.gaps, std::move(gap));
     for (const auto& [gateway, link] : job.asked) {
         Lag& lag = lags_[gateway];
         if (lag.request == 0 || lag.link != link) lag = {link, job.request.request};
@@ -189,13 +193,25 @@ void HistoryReader::end_page(Instant now, Job job) {
         }
         std::ranges::move(alike, std::back_inserter(answer.rows));
     }
-    if (answer.more || !whole_until) {
-        complete(job);
-        finish(std::move(job));
-    } else {
+    if (!answer.more && whole_until) {
         job.page_from = *whole_until + 1;
-        ask(now, std::move(job));
+        return ask(now, std::move(job));
     }
+    if (job.changes.are_too_many()) return ask_for_changes(now, std::move(job));
+    if (const std::shared_ptr<Job> served = std::move(job.serves)) {
+        for (HistoryRow& change : answer.rows) served->changes.add(std::move(change));
+        for (HistoryGap& gap : answer.gaps) add_gap(served->answer.gaps, std::move(gap));
+        job = std::move(*served);
+    }
+    complete(job);
+    finish(std::move(job));
+}
+
+void HistoryReader::ask_for_changes(Instant now, Job job) {
+    HistoryQuery query{job.query.flow, job.request.with_changes.value(), job.request.from, job.request.to};
+    if (query.kind == RowKind::status) query.from -= wire::mark_memory;
+    query.limit = SIZE_MAX;
+    ask(now, {.query = query, .serves = std::make_shared<Job>(std::move(job))});
 }
 
 void HistoryReader::complete(Job& job) const {
@@ -212,17 +228,18 @@ void HistoryReader::complete(Job& job) const {
         job.changes.interleave(answer, job.query, job.next_row ? &*job.next_row : nullptr,
                                deadline_of(directory_, job.query.flow));
     }
-    // It must not hide a graver warning.
-    if (answer.incomplete.empty() && job.changes.lacks_actions())
-        answer.incomplete = wire::loss_of_dropped(RowKind::fail_safe);
+    for (const HistoryGap& gap : job.changes.gaps()) add_gap(answer.gaps, gap);
 }
 
 void HistoryReader::finish(Job job) {
     if (job.query.kind == RowKind::status) drop_needless_silences(job.answer.rows);
+    job.answer.incomplete = reasons_of(job.answer.gaps);
     finished_.emplace_back(
         [done = std::move(job.done), answer = std::move(job.answer)]() mutable { done(std::move(answer)); });
 }
 
-std::string HistoryReader::doubt(const Job& job) const { return doubt_about(job.replies, directory_, gateways_); }
+std::vector<HistoryGap> HistoryReader::doubt(const Job& job) const {
+    return gaps_in(job.replies, span_of(job.query), directory_, gateways_);
+}
 
 }  // namespace punctual::control

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 
 #include "punctual/controller/explain/roster.hpp"
 #include "punctual/controller/history/flow_changes.hpp"
@@ -32,6 +33,7 @@ private:
         std::function<void(History)> done;
         History answer;
         FlowChanges changes;
+        std::shared_ptr<Job> serves;         ///< This job fetches the changes of that one.
         std::optional<HistoryRow> next_row;  ///< The first that the limit has left out.
         wire::HistoryRequest request;
         Instant asked_at;
@@ -54,13 +56,15 @@ private:
     void ask(Instant now, Job job);
     void follow_links(Instant now, Job& job);
     void end_page(Instant now, Job job);
+    /// Asks for the changes that were too many to come with the rows, and then completes the job.
+    void ask_for_changes(Instant now, Job job);
     /// Gives the rows their last form, once all have come.
     void complete(Job& job) const;
     void finish(Job job);
     [[nodiscard]] const Lag* lag_of(const GatewayLink& link) const;
     [[nodiscard]] bool expects_reply(Instant now, const Job& job) const;
     [[nodiscard]] bool awaits_reply(Instant now, const Job& job) const;
-    [[nodiscard]] std::string doubt(const Job& job) const;
+    [[nodiscard]] std::vector<HistoryGap> doubt(const Job& job) const;
 
     GatewayLinks& gateways_;
     const Directory& directory_;

@@ -17,10 +17,12 @@ bool ignores(const HistoryRow& row, const HistoryRow& other) {
     return is_misdated(other) && !is_misdated(row) && is_far(row, other);
 }
 
-/// What a `dropped` row means for a page, which may be of many flows.
-std::string warning_of(const HistoryRow& dropped, const Directory& lists) {
+/// A page may be of many flows, so the reason names the flow.
+HistoryGap named_gap(const HistoryRow& dropped, const Directory& lists) {
+    HistoryGap gap = gap_of(dropped);
     const auto flow = std::ranges::find(lists.flows, dropped.flow, [](const FlowEntry& each) { return each.spec.id; });
-    return (flow == lists.flows.end() ? "" : flow->name + ": ") + wire::loss_of_dropped(RowKind{dropped.code});
+    if (flow != lists.flows.end()) gap.reason = flow->name + ": " + gap.reason;
+    return gap;
 }
 
 }  // namespace
@@ -60,9 +62,13 @@ bool RowWindow::gives_way(const HistoryRow& row, const HistoryRow& other) const 
 }
 
 void RowWindow::add(HistoryRow row, Standing standing) {
-    if (!is_asked_for(row)) standing = Standing::other;
     // A cursor goes by rows' own times alone.
     const UtcTime at = scan_.follows ? row.at : std::max(row.at, date_passed_by(row));
+    add_at(at, std::move(row), standing);
+}
+
+void RowWindow::add_at(UtcTime at, HistoryRow row, Standing standing) {
+    if (!is_asked_for(row)) standing = Standing::other;
     if (number(row.flow) >= flows_.size()) flows_.resize(number(row.flow) + 1);
     Flow& flow = flows_[number(row.flow)];
     if (row.kind == RowKind::status) flow.admissions.reset();
@@ -72,12 +78,19 @@ void RowWindow::add(HistoryRow row, Standing standing) {
 }
 
 void RowWindow::take(UtcTime until, UtcTime settled, HistoryPage& page) {
+    const auto give_commands = [&](UtcTime before) {
+        while (!commands_.empty() && commands_.begin()->first < before)
+            page.rows.push_back(std::move(commands_.extract(commands_.begin()).mapped()));
+    };
     for (; !coming_.empty() && coming_.top().at < until; coming_.pop()) {
         const Place& place = passed_.emplace_back(coming_.top());
         if (place.held->second.standing != Standing::due) continue;
+        give_commands(place.at);
         give(place, settled, page);
         place.held->second.standing = Standing::given;
     }
+    // A cursor counts a command as given once any row of its group is.
+    give_commands(scan_.follows ? UtcTime::max() : until);
     for (; !passed_.empty() && passed_.front().at + reach < until; passed_.pop_front()) forget(passed_.front());
 }
 
@@ -104,9 +117,8 @@ void RowWindow::give(const Place& place, UtcTime settled, HistoryPage& page) {
             give_reading(place, page);
         return;
     }
-    if (is_message && wants(RowKind::command)) return give_command(place, settled, page);
-    if (row.kind == RowKind::dropped && wants(RowKind{row.code}) && page.incomplete.empty())
-        page.incomplete = warning_of(row, lists_);
+    if (is_message && wants(RowKind::command)) return give_command(place, settled);
+    if (row.kind == RowKind::dropped && wants(RowKind{row.code})) add_gap(page.gaps, named_gap(row, lists_));
     if (!wants(row.kind)) return;
 
     // A valve repeats its receipts, and no two commands share a serial.
@@ -150,7 +162,7 @@ void RowWindow::give_reading(const Place& place, HistoryPage& page) {
     flow.admissions->mark(reading);
 }
 
-void RowWindow::give_command(const Place& place, UtcTime settled, HistoryPage& page) const {
+void RowWindow::give_command(const Place& place, UtcTime settled) {
     const HistoryRow& row = place.held->second.row;
     wire::HistoryRows merged;
     bool group_is_given = false;
@@ -166,10 +178,10 @@ void RowWindow::give_command(const Place& place, UtcTime settled, HistoryPage& p
     const std::vector<HistoryRow> commands =
         commands_among(std::move(merged[row.serial]), scan_.from, scan_.to, settled);
     if (commands.empty()) return;
-    if (!group_is_given) page.rows.push_back(commands.front());
+    if (!group_is_given) commands_.emplace(commands.front().at, commands.front());
     // Two controllers may have chosen one serial.
     if (row.kind == RowKind::command && !row_is_given && !wire::is_copy(row, commands.front()))
-        page.rows.push_back(row);
+        commands_.emplace(row.at, row);
 }
 
 }  // namespace punctual::control

@@ -5,6 +5,7 @@
 #include <queue>
 
 #include "punctual/controller/history/flow_changes.hpp"
+#include "punctual/wire/history_rows.hpp"
 
 namespace punctual::control {
 
@@ -18,7 +19,7 @@ public:
     /// The rows of a group are at most this far apart, but for their `distant_dates`.
     static constexpr Duration reach = longest_life + 1s;
     /// A change of status bears on readings for this long. Later ones are marked by their gateways.
-    static constexpr Duration look_back = 15s + reach;
+    static constexpr Duration look_back = wire::mark_memory + reach;
 
     enum class Standing : std::uint8_t {
         due,    ///< It is to be given out, unless its group has been.
@@ -32,6 +33,9 @@ public:
 
     /// A row of a time that was not asked for is `other`, whatever `standing` says.
     void add(HistoryRow row, Standing standing);
+    /// The same, but the row is held around that time, and not around its own.
+    void add_at(UtcTime at, HistoryRow row, Standing standing);
+    [[nodiscard]] bool is_asked_for(const HistoryRow& row) const;
     /// Adds the rows from before `until` to the page, in order of time. Receipts from before `settled` may stand in for
     /// their commands. Then it forgets what no later row needs.
     void take(UtcTime until, UtcTime settled, HistoryPage& page);
@@ -64,13 +68,12 @@ private:
         bool operator>(const Place& other) const;
     };
 
-    [[nodiscard]] bool is_asked_for(const HistoryRow& row) const;
     /// Of two rows of a group that are far apart, only the one with `distant_dates` tells where the other is. So that
     /// one gives way, and the other takes no notice of it.
     [[nodiscard]] bool gives_way(const HistoryRow& row, const HistoryRow& other) const;
     void give(const Place& place, UtcTime settled, HistoryPage& page);
     void give_reading(const Place& place, HistoryPage& page);
-    void give_command(const Place& place, UtcTime settled, HistoryPage& page) const;
+    void give_command(const Place& place, UtcTime settled);
     static void forget(const Place& place);
 
     const HistoryScan& scan_;
@@ -79,6 +82,7 @@ private:
     std::deque<Flow> flows_;  ///< By their numbers.
     std::priority_queue<Place, std::vector<Place>, std::greater<>> coming_;
     std::deque<Place> passed_;
+    std::multimap<UtcTime, HistoryRow> commands_;  ///< Each waits for its own time, which may be after its receipt's.
 };
 
 }  // namespace punctual::control

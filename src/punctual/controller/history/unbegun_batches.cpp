@@ -5,6 +5,11 @@
 
 namespace punctual::control {
 
+void UnbegunBatches::add(const BatchId& batch, wire::TimeSpan rows) {
+    waiting_.emplace(rows.from, batch);
+    unfinished_.emplace(rows.to, batch);
+}
+
 void UnbegunBatches::begin(const BatchId& batch) {
     std::uint64_t& begun_to = begun_to_[batch.stream];
     begun_to = std::max(begun_to, batch.number + 1);
@@ -13,6 +18,15 @@ void UnbegunBatches::begin(const BatchId& batch) {
 void UnbegunBatches::pass(UtcTime until) {
     for (; !waiting_.empty() && waiting_.begin()->first < until; waiting_.erase(waiting_.begin()))
         begin(waiting_.begin()->second);
+    unfinished_.erase(unfinished_.begin(), unfinished_.lower_bound(until));
+}
+
+Holdings UnbegunBatches::unfinished_among(const Holdings& batches) const {
+    Holdings found;
+    for (const auto& [last_row, batch] : unfinished_) {
+        if (batches.contains(batch)) found.add(batch);
+    }
+    return found;
 }
 
 void UnbegunBatches::remove_from(Holdings& batches) const {

@@ -149,20 +149,20 @@ class Plant:
             session.subscribe(own, wanted)
 
     def _rows(self, flow: str, kind: RowKind, start: datetime | None, end: datetime | None) -> Iterator[Any]:
-        incomplete = ""
-        for rows, doubt in self._pages(flow, kind, start, end):
-            incomplete = incomplete or doubt
+        reasons: dict[str, None] = {}
+        for rows, doubts in self._pages(flow, kind, start, end):
+            reasons |= dict.fromkeys(doubts)
             yield from rows
-        if incomplete:
-            raise IncompleteHistory(incomplete)
+        if reasons:
+            raise IncompleteHistory("; ".join(reasons))
 
     def _pages(self, flow: str, kind: RowKind, start: datetime | None, end: datetime | None,
-               serial: int | None = 0) -> Iterator[tuple[list[Any], str]]:
-        """The rows from `serial` on, each page with the reason why some may be missing."""
+               serial: int | None = 0) -> Iterator[tuple[list[Any], list[str]]]:
+        """The rows from `serial` on, each page with the reasons why some may be missing."""
         span = microseconds(start), microseconds(end)
         if start and end and start > end:
             raise ValueError("start is later than end")
         session, bare = self._locate(flow, NameKind.past_flow)
         while serial is not None:
-            rows, serial, doubt = session.history(bare, kind, *span, serial)
-            yield rows, f"{session.area}: {doubt}" if doubt and session.area else doubt
+            rows, serial, doubts = session.history(bare, kind, *span, serial)
+            yield rows, [f"{session.area}: {doubt}" if session.area else doubt for doubt in doubts]

@@ -1,0 +1,36 @@
+# Typed gaps, and cursors that pass only what was given
+
+Testers of 0.4.0 found ten ways in which a historian silently lacked rows that the disks had. Most had one of four roots.
+
+## The verdict
+
+An answer's verdict was a string, and whichever text came first stood. The swarm searched that text. Now an answer has a list of `HistoryGap`s: cause, span, flows and words.
+`incomplete` stays, since the manual of 0.4.0 names it, and is made from the list in two places.
+
+A gateway still says `gap` and `loss` in words, so the wire is unchanged. A gap of the cause `lost` therefore has the span that was asked for, and not the loss's own.
+
+## Names
+
+| option | verdict |
+|---|---|
+| Fetch every flow, and filter in the client | A follower of one loop would pull the whole plant's week |
+| Change the request's flows as the lists change | Batches in hand were filtered by the old set, and a limited credential is filtered by the gateway |
+| Start again from the follower's own cursor at each new version | Chosen. It is the path that every resumption takes, and a follower is 3 s behind, so a new flow's first rows are still ahead of it |
+
+A flow that moves into a loop is followed from the move. An export of the loop has its earlier rows too.
+
+## Unfinished batches
+
+A cursor said "these batches, up to this time". Keeping the whole resumed cursor as a second layer would need no knowledge of which batches straddle it, but nothing shows when that layer may go. Leaving such batches out would repeat their first rows.
+So the cursor names them, with their own time. A story with four gateways and outages of two never showed the loss on the old code, in three variants. The test drives the feed with fake gateways instead.
+
+## The place of `--append`
+
+[The first design](history-export.md#the-cursor) refused a file beside the output, since a kill between the two writes repeats or loses rows. That holds only if the file beside it is the authority.
+Now the output's last cursor still decides. `FILE.cursor` counts if the output has none, or if it names that same cursor as the last written. The rows are synced before it is replaced, so it is never ahead.
+A row that holds only a cursor would have needed no second file, but every reader of the CSV would have had to skip it, and a rotation would still have lost the place.
+
+## Rows with distant dates
+
+A gateway can't know that its clock did not step while it was off, so each row of its first 5 s names other dates at which a copy may be. Dropping those dates in the gateway would not mend stored rows. The scan now stops at such a row, reads the other dates, and goes on.
+It reads for at most 5 s of rows at a time: whether a distant copy has been given out must not change before the row's own turn.

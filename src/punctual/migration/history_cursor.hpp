@@ -1,0 +1,14 @@
+#pragma once
+
+#include "punctual/controller/history.hpp"
+
+namespace punctual::migration {
+
+/// As 0.4.0 stored it, without the `unfinished` batches.
+struct CursorOf040 : HistoryCursor {
+    static auto fields(auto& self) {
+        return std::tie(self.from, self.until, self.batches, self.ahead, self.fail_safes);
+    }
+};
+
+}  // namespace punctual::migration
