@@ -65,19 +65,29 @@ TEST_P(AtEveryHop, AReadingsRetryAsksItsBoundAgain) {
     EXPECT_GT(only_at_retry, 1);
 }
 
-TEST_P(AtEveryHop, OnlyACommandWhoseBoundFitsMayPreempt) {
+/// A promised reading with little time in hand has just passed every node, so none has time to lend.
+void need_appointments(Rig& rig) {
+    rig.valves[level] = {.id = level, .q = 0.999};
+    rig.send(leaf, level, {.deadline = 120ms, .q_class = 3});
+    rig.run_for(132ms);
+    ASSERT_EQ(rig.on_time(level), 1);
+}
+
+TEST_P(AtEveryHop, OnlyACommandWhoseBoundFitsMayPreemptAppointmentsThatAreNeeded) {
     const std::size_t from = GetParam() - 1;
-    for (const bool fits : {true, false}) {
+    for (const auto& [fits, are_needed] : {std::pair(true, true), std::pair(false, true), std::pair(false, false)}) {
         Rig rig(4);
         Sketch sketch = chain();
         for (FarWindow& window : sketch.link(from, from + 1, Use::down).windows) window.clear_length = 0;
         rig.start(sketch.plan);
+        if (are_needed) need_appointments(rig);
         run_to_tick(rig, 0);
+        const auto unfit_before = rig.drops(from, DropReason::no_bound_fits);
         // The shorter leaves time to arrive, but not for the retries that its q needs.
         rig.send(from, valve, {fits ? 200ms : 18ms - static_cast<int>(from / 2) * 10ms, 3, 0, Kind::command});
         rig.run_for(300ms);
-        EXPECT_EQ(rig.sent.back().copies, fits ? 1 : 0);
-        EXPECT_EQ(rig.drops(from, DropReason::no_bound_fits), fits ? 0 : 1);
+        EXPECT_EQ(rig.sent.back().copies, fits || !are_needed ? 1 : 0);
+        EXPECT_EQ(rig.drops(from, DropReason::no_bound_fits) - unfit_before, fits ? 0 : 1);
     }
 }
 

@@ -313,13 +313,18 @@ bool Flow::misses_too_often(Lookout& lookout) {
 Cause Flow::run_trial(Lookout& lookout, Cause trouble) {
     // While old misses age, or a hop warns a fast flow, the path can prove itself.
     const bool only_warned = trouble == Cause::weak_link && !path_.weak() && pace_.last() <= fast_pace;
-    if (trouble == Cause::none || only_warned || (trouble == Cause::budget_spent && budget_left() < reserve(budget_))) {
+    const bool lacks_answers = trouble == Cause::budget_spent && spec_.direction == Direction::down &&
+                               budget_left() >= reserve(budget_) && may_overdraw(lookout);
+    if (lacks_answers) {
+        trial_.on_unanswered(around_.now, ledger_);
+    } else if (trouble == Cause::none || only_warned ||
+               (trouble == Cause::budget_spent && budget_left() < reserve(budget_))) {
         trial_.run(around_.now);
     } else {
         trial_.stop(around_.now);
         if (trouble == Cause::weak_link) trial_.on_weak_link(around_.now);
     }
-    spare_ = is_spare(lookout, only_warned ? Cause::none : trouble);
+    spare_ = is_spare(lookout, only_warned || lacks_answers ? Cause::none : trouble);
     // A small budget is the first rule that lost messages trip, but a larger one would not help.
     if (trouble == Cause::budget_spent && budget_left() >= reserve(budget_) && trial_.loses_most())
         return Cause::missing;

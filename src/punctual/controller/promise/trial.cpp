@@ -30,6 +30,13 @@ void Trial::run(Instant now) {
     if (!turn_.since) turn_.since = turn_.began = turn_.served_from = now;
 }
 
+void Trial::on_unanswered(Instant now, const Ledger& ledger) {
+    const Instant served_from = running() ? turn_.served_from : now;
+    stop(now);
+    run(now);
+    turn_.served_from = now >= served_from + timing::time_to_serve_slow ? now + ledger.trial() : served_from;
+}
+
 void Trial::on_time(double q, const Ledger& ledger) {
     turn_.earned = std::min(turn_.earned + 1 - q, ledger.stake());
     last_on_time_ = true;

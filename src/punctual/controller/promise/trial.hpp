@@ -31,6 +31,9 @@ public:
     /// The path is not the one that had those lulls.
     void forget() { longest_lull_ = lost_ = link_wait_ = 0s; }
     void run(Instant now);
+    /// A budget's worth of a valve's commands have no answer. The trial starts again but keeps its air, without which
+    /// no answer might ever come.
+    void on_unanswered(Instant now, const Ledger& ledger);
 
     /// A calm that is long past must not pay for a path that is bad now, so it keeps no more than its stake.
     void on_time(double q, const Ledger& ledger);

@@ -16,6 +16,7 @@ struct Slot {
     std::uint8_t index = 0;  ///< Among the link's appointments, or its windows.
     bool appointed = false;
     bool preempts = false;  ///< It may take an appointment's time.
+    bool borrows = false;  ///< It preempts only because that time is idle, and yields to the sender's own appointments.
     std::uint8_t radio = 0;
     Cycle cycle = 0;
     Instant first_bit;
@@ -50,6 +51,11 @@ inline Slot preempting(Slot slot) {
     slot.preempts = most > slot.body_bytes;
     slot.body_bytes = most;
     return slot;
+}
+
+inline Slot borrowing(Slot slot) {
+    slot.borrows = true;
+    return preempting(slot);
 }
 
 }  // namespace punctual::mesh

@@ -23,12 +23,15 @@ struct WaitingCommand {
     Heading heading;
     const Queued* item = nullptr;
     Instant link_opens;  ///< The link takes no such command before then.
+    /// From then on it may take appointments' time even if no bound fits it: see `IdleAppointments`.
+    Instant may_borrow = never;
 };
 
 /// Shares the coming windows out among the links that have commands, and returns each radio's first.
 ///
 /// A command waits for a clear window while its bound leaves it time for that and a retry, and preempts an appointment
-/// only after that. One that no bound fits has only clear windows, and none that another needs for its own bound.
+/// only after that. One that no bound fits has only clear windows and the time that it may borrow, and none that
+/// another needs for its own bound.
 Few<Slot, most_radios> choose_command_slots(Instant now, std::span<const WaitingCommand> commands, RadiosFree free,
                                             const SlotClock& clock, const Fitted::Downward& fitted, Random& random);
 

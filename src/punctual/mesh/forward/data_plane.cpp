@@ -380,6 +380,7 @@ private:
         for (const Message& message : list.messages) {
             // A relay can't carry a reading on without its tag, and no command goes to a gateway.
             if (gateway ? message.goes_down() : message.merged) continue;
+            if (message.is_reading() && message.has_deadline()) on_promised_reading(now, message);
             if (!seen_.add(now, message)) {
                 drops_.on_drop(message.flow, DropReason::duplicate);
             } else if (gateway) {
@@ -393,6 +394,12 @@ private:
         if (!gateway) return;
         gateway->objections.look_for_blame(now, from, list);
         if (gateway->objections.load(now, radio, std::nullopt)) acknowledger.refresh(radio);
+    }
+
+    /// The last hop leaves a reading's class out, since a gateway has the lists.
+    void on_promised_reading(Instant now, const Message& reading) {
+        const FlowSpec* flow = gateway ? gateway->host.find_flow(reading.flow) : nullptr;
+        sender.on_promised_reading(now, reading.expires, flow != nullptr ? flow->q : q_classes.at(reading.q_class));
     }
 
     Acknowledger::Word word(Instant now, std::size_t radio) {

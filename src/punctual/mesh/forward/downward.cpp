@@ -32,6 +32,9 @@ constexpr int most_frames_onward = 3;
 constexpr double usual_slots_for_a_hop = 1.5;
 /// After a try on a broken link. With none, dead valves cost a sound one behind the same relays its promise.
 constexpr int spare_pause_cycles = 2;
+/// On each link. Faster commands share frames, since a try in every cycle got sound sensors marked.
+constexpr int cycles_for_a_borrowed_try = 2;
+constexpr int saved_borrowed_tries = 3;
 
 /// From a try that fails to the next, on average.
 Duration retry_gap(const Link& link, const Timing& timing, std::size_t body_bytes) {
@@ -233,7 +236,7 @@ Heading Downward::heading(Instant now, const Queued& item, Instant from) const {
             .has_hope = goes_by_bound(message) && left >= scaled(way->hops * hop, usual_slots_for_a_hop)};
 }
 
-Few<Slot, most_radios> Downward::choose(Instant now, RadiosFree free) {
+Few<Slot, most_radios> Downward::choose(Instant now, RadiosFree free, const IdleAppointments& idle) {
     const Instant from = std::ranges::min(free);
     if (from == never) return {};
     boost::container::small_vector<WaitingCommand, 16> commands;
@@ -246,7 +249,9 @@ Few<Slot, most_radios> Downward::choose(Instant now, RadiosFree free) {
         if (!to.fits()) end_wait(*to.link, item, now);
         // Commands for a dead valve would take the air of all the others.
         const Instant opens = is_dead(now, *to.link, clock_.timing) ? to.link->retry_at() : now;
-        commands.push_back({to, &item, item.message.is_spare() ? std::max(opens, open_to_spare(*to.link)) : opens});
+        const bool borrows = !to.fits() && !to.link->is_broken() && idle.lend(now);
+        commands.push_back({to, &item, item.message.is_spare() ? std::max(opens, open_to_spare(*to.link)) : opens,
+                            borrows ? to.link->may_borrow_at : never});
     }
     return choose_command_slots(now, {commands.data(), commands.size()}, free, clock_, fitted_, random_);
 }
@@ -278,7 +283,7 @@ void Downward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& 
     for (const auto& [tier, priority, latest, item] : order) {
         if (tier != Tier::fitting && !std::exchange(has_parcels, true)) {
             parcels.pack(slot, packer);
-            packer.limit(slot.link->windows[slot.index].clear_bytes);
+            if (!slot.borrows) packer.limit(slot.link->windows[slot.index].clear_bytes);
         }
         Message message = item->message;
         watch.stamp(now, message);
@@ -336,6 +341,10 @@ void Downward::measure(Instant now, LinkState& link, const Queued& item, std::op
 
 void Downward::on_try(Instant now, const Slot& slot, bool delivered) {
     LinkState& link = *slot.link;
+    if (slot.borrows) {
+        const Duration gap = cycles_for_a_borrowed_try * clock_.timing.cycle();
+        link.may_borrow_at = std::max(link.may_borrow_at, now - saved_borrowed_tries * gap) + gap;
+    }
     for (Queued& item : queue_.items()) {
         if (item.radio != slot.radio || item.deliveries > 0) continue;
         // A relay that has taken a command is deaf while it passes it on, so retries would overstate the link's loss.

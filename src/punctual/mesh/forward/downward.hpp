@@ -6,6 +6,7 @@
 #include "punctual/core/evidence.hpp"
 #include "punctual/core/random.hpp"
 #include "punctual/mesh/forward/command_slots.hpp"
+#include "punctual/mesh/forward/idle_appointments.hpp"
 #include "punctual/mesh/forward/parcel_queue.hpp"
 #include "punctual/mesh/link/hop_watch.hpp"
 #include "punctual/mesh/plan/fitted.hpp"
@@ -15,8 +16,8 @@ namespace punctual::mesh {
 /// Picks the next hop for each command, and what goes in each frame.
 ///
 /// A promised command takes the planned way, or the detour, only if that one's bound fits its time left. It may then
-/// preempt appointments. Each try asks anew. One that neither fits is counted, and has only clear windows that no other
-/// command needs for its own bound.
+/// preempt appointments. Each try asks anew. One that neither fits is counted, and has only clear windows and idle
+/// appointments that no other command needs for its own bound.
 ///
 /// So a way has two delays. Commands are forwarded by that of commands which keep their place. A valve's verdict goes
 /// by the *whole* delay, which has the waits of those that went last too. To forward by that would make the next ones
@@ -30,7 +31,7 @@ public:
     [[nodiscard]] bool has_route(FlowId flow) const { return find(flow) != nullptr; }
 
     /// At most one slot for each radio and each link.
-    Few<Slot, most_radios> choose(Instant now, RadiosFree free);
+    Few<Slot, most_radios> choose(Instant now, RadiosFree free, const IdleAppointments& idle);
     /// The last first bit with which the bound of every waiting command still fits, or `never`.
     [[nodiscard]] Instant latest_start(Instant now) const;
     void pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& parcels, const HopWatch& watch);

@@ -91,7 +91,8 @@ Sender::Sender(const StationConfig& config, bool is_gateway, SharedRadios& radio
       errands_(radios.count(), clock, runner_, clocks_, watch, random_),
       span_(clock),
       poller_(clock),
-      fitted_polls_(config.fitted->polls) {}
+      fitted_polls_(config.fitted->polls),
+      idle_(radios.count()) {}
 
 void Sender::set_plan(Instant now, const NodePlan& plan) {
     stop();
@@ -165,6 +166,16 @@ void Sender::submit(Instant now, const Message& message, Address from) {
     if (sent_.size() > room_for_sent()) sent_.trim(now, room_for_sent());
     expiry_ = std::min(expiry_, message.expires);
     must_plan_ = true;
+}
+
+void Sender::on_promised_reading(Instant now, Instant expires, double q) {
+    const LinkState* parent = ways_up_.appointed();
+    Instant arrival = parent != nullptr ? never : now;
+    for (std::size_t index = 0; parent != nullptr && index < parent->appointments.size(); ++index) {
+        const SlotClock::Turn turn = clock_.next(parent->plan.appointments[index].start, now);
+        arrival = std::min(arrival, ways_up_.appointment_slot(index, turn).arrival);
+    }
+    idle_.on_promised_reading(now, q, (expires - arrival) / clock_.timing.cycle());
 }
 
 bool Sender::carry(Instant now, const Parcel& parcel) {
@@ -252,8 +263,8 @@ void Sender::plan(Instant now) {
                  Claim::answer});
         }
     }
-    for (const Slot& slot : downward_.choose(now, {free.data(), free.size()}))
-        runner_.book({slot, slot.preempts ? Claim::preempting_command : Claim::command});
+    for (const Slot& slot : downward_.choose(now, {free.data(), free.size()}, idle_))
+        runner_.book({slot, slot.preempts && !slot.borrows ? Claim::preempting_command : Claim::command});
     book_appointment(now);
     if (const std::optional<Slot> slot =
             tries_[0] ? std::nullopt : upward_.choose_window(now, std::max(free[0], allowance_.open_to_messages_at())))

@@ -33,6 +33,8 @@ public:
     void stop();
 
     void submit(Instant now, const Message& message, Address from);
+    /// One has come from a neighbour, to be passed on or to end here.
+    void on_promised_reading(Instant now, Instant expires, double q);
     bool carry(Instant now, const Parcel& parcel);
     /// As in `PlanRunner`.
     void doubt_parent(Instant now) { errands_.doubt_parent(now, links_); }
@@ -142,6 +144,7 @@ private:
     PolledSpan span_;
     Poller poller_;
     const Fitted::Polls& fitted_polls_;
+    IdleAppointments idle_;
     std::optional<Poller::Exchange> booked_poll_;
     Instant polls_paused_until_ = Instant::min();
     bool has_just_polled_ = false;  ///< In the last frame.

@@ -1,0 +1,37 @@
+#include "punctual/mesh/forward/idle_appointments.hpp"
+
+#include <gtest/gtest.h>
+
+namespace punctual::mesh::idle_appointments_test {
+namespace {
+
+class Lending : public testing::Test {
+protected:
+    /// Whether a node with one radio lends time after 10 s of such readings.
+    bool lends_after(Duration gap, double q, std::int64_t spare_cycles) {
+        for (const Instant end = now_ + 10s; now_ < end; now_ += gap) idle_.on_promised_reading(now_, q, spare_cycles);
+        return idle_.lend(now_);
+    }
+
+    IdleAppointments idle_{1};
+    Instant now_;
+};
+
+TEST_F(Lending, GoesByTheTimeThatReadingsHaveInHandForTheirQ) {
+    EXPECT_TRUE(lends_after(30ms, 0.95, 2));
+    EXPECT_FALSE(lends_after(30ms, 0.95, 0));
+    EXPECT_FALSE(lends_after(30ms, 0.999, 2));
+}
+
+TEST_F(Lending, EndsInAnAlarmHoweverLongTheDeadlines) {
+    EXPECT_TRUE(lends_after(30ms, 0.95, 100));
+    EXPECT_FALSE(lends_after(2ms, 0.95, 100));
+}
+
+TEST_F(Lending, BeginsAgainOnceTightReadingsHaveCeased) {
+    EXPECT_FALSE(lends_after(30ms, 0.999, 0));
+    EXPECT_TRUE(idle_.lend(now_ + 40s));
+}
+
+}  // namespace
+}  // namespace punctual::mesh::idle_appointments_test

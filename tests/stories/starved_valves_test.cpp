@@ -1,0 +1,47 @@
+// A plan keeps appointments for an alarm that never comes, and they leave a valve's way no clear window.
+#include "stories/story.hpp"
+
+namespace punctual {
+namespace {
+
+class StarvedValves : public Story {
+protected:
+    /// Behind two repeaters, among 30 sensors with this deadline.
+    FlowId valve_among_sensors(Duration period, Duration deadline) {
+        two_gateways();
+        repeater(1, 0);
+        repeater(2, 0);
+        for (int place = 0; place < 30; ++place) {
+            const int row = place / 5;
+            sensors_.push_back(
+                flow(3 + place % 5 * 0.02, row * 0.08 - 0.2,
+                     {.period = 1s, .min_period = 50ms, .deadline = deadline, .q = 0.95, .priority = 1}));
+        }
+        return flow(3, 0,
+                    {.direction = Direction::down, .period = period, .deadline = 250ms, .q = 0.99, .priority = 0});
+    }
+
+    std::vector<FlowId> sensors_;
+};
+
+TEST_F(StarvedValves, OneThatHasSpentItsBudgetGetsItsCommandsInAnIdleMesh) {
+    const FlowId valve = valve_among_sensors(100ms, 120ms);
+    for (const Duration at : {30s, 40s, 50s, 60s}) happens(at, 2500ms, event::Pause{{device_of(valve)}});
+    begin(103s);
+    end();
+    EXPECT_EQ(status(valve).cause, Cause::budget_spent);
+    EXPECT_GT(arrived(valve, 70s, 100s), 0.9);
+}
+
+// The sensors have no time to lend, so only a trial's air can bring the valve's first answer.
+TEST_F(StarvedValves, OneThatCouldNotBeReachedAsItWasOpenedGetsItsTrial) {
+    const FlowId valve = valve_among_sensors(40ms, 70ms);
+    happens(30s, 40s, event::Open{{number(valve)}});
+    happens(29s, 5s, event::Pause{{device_of(valve)}});
+    begin(73s);
+    end();
+    EXPECT_GT(arrived(valve, 50s, 70s), 0.9);
+}
+
+}  // namespace
+}  // namespace punctual
