@@ -24,3 +24,6 @@ Where the sensors barely hold their promise with no command at all, C lends noth
 - Pre-empting whenever a link has no clear window, as parcels do. In an alarm that takes full appointments.
 - A window that covers only the tail of an appointment harms nobody, since a receiver listens only at the start. The sender would need the far end's starts in its plan, nothing ensures that such a window exists, and long commands fit none.
 - A clear window for each valve in every plan. It would take 7% of a full relay's cycle in every alarm, for valves that are seldom marked.
+
+**What it costs the main job.** `tools/compare_builds.py` on draws 61 and 62, which nothing was tuned on, with the valve's trial of [the other fix](bugs/sound-valve-was-refused-for-good.md):
+the share moved by +0.13 ± 0.10 points over 30 runs, priority 0 by +0.12 ± 0.07, and loops by +1.7 ± 0.9. The worst case was a crash in the alarm, at -0.28 ± 0.54. No promise broke.
