@@ -262,7 +262,7 @@ struct FormerDeadlines : Lists {
 TEST_F(FormerDeadlines, AreTheLatestThoughAProposalSkipsAVersion) {
     for (const int seconds : {1, 2, 3}) change(seconds);
     change(4, 2);
-    expect_former({3s, 2s, 1s});
+    expect_former({3s, 2s, 1s, first.flows[0].spec.deadline});
 }
 
 TEST_F(FormerDeadlines, AreTheLatestThoughAGatewayThatMissedSomeStartsFromNewFiles) {
@@ -273,7 +273,7 @@ TEST_F(FormerDeadlines, AreTheLatestThoughAGatewayThatMissedSomeStartsFromNewFil
     cluster.directory.past.deadlines.clear();
     cluster.start(2);
     cluster.run_for(3s);
-    expect_former({4s, 3s, 2s});
+    expect_former({4s, 3s, 2s, 1s, first.flows[0].spec.deadline});
 }
 
 TEST_F(FormerDeadlines, OutlastAFlowsRemoval) {

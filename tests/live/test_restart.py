@@ -56,6 +56,17 @@ class UnderRun(ServingTest):
         time.sleep(4)
         self.assertEqual(self.changes_of_state(controller), set())
 
+    def test_a_restart_does_not_cancel_a_stop(self) -> None:
+        self.start("run", self.plant, "--state", self.state, "--without", "GW-1")
+        eventually((self.state / "air/air.sock").exists)
+        gateway = self.start("gateway", self.state / "gateways/GW-1")
+        self.start_controller()
+        time.sleep(5)
+        gateway.send_signal(signal.SIGUSR1)
+        time.sleep(0.05)
+        gateway.send_signal(signal.SIGUSR2)
+        self.assertEqual(gateway.wait(30), 0)
+
 
 class ByItself(ServingTest):
     """GW-1 runs from a program that can be replaced, and no other gateway hears the devices."""

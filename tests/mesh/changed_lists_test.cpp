@@ -38,6 +38,20 @@ TEST_F(ChangedLists, ASensorIsHeardWithItsFormerDeadlineEvenAfterItHasHadTheNewO
     EXPECT_EQ(take(reading(sensor_flow, 3)), start);
 }
 
+TEST_F(ChangedLists, ASensorIsHeardWithItsFilesDeadlineAfterAHundredOthers) {
+    Directory directory = directory_of({sensor_flow});
+    FlowSpec changed = sensor_flow;
+    for (int change = 0; change < 100; ++change) {
+        changed.deadline += 10ms;
+        Directory next = directory_of({changed});
+        next.version = directory.version + 1;
+        inherit(next, directory);
+        directory = std::move(next);
+    }
+    sink.set_directory(directory);
+    EXPECT_EQ(take(reading(sensor_flow, 1)), start);
+}
+
 class ChangedUnits : public ChangedLists {
 protected:
     ChangedUnits() {

@@ -14,8 +14,8 @@
 namespace punctual {
 namespace {
 
-// A gateway tries each on a reading that fails, so each adds to the chance that a forgery passes.
-constexpr std::size_t most_former_deadlines = 3;
+// A sensor's file may have any of them. `GuessRation` keeps a gateway's tries of them from helping a forger.
+constexpr std::size_t most_former_deadlines = 255;
 
 /// By number, in a vector: a gateway builds several at each change, between two readings.
 struct Names {

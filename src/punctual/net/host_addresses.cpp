@@ -16,6 +16,14 @@ HostAddresses::List HostAddresses::ask_name_server(const Endpoint& endpoint) {
     return {found.begin(), found.end()};
 }
 
+HostAddresses::List::value_type HostAddresses::to_listen_on(const Endpoint& endpoint) {
+    // Debian gives this to the machine's own name if it has no fixed address. Other machines know the real one.
+    constexpr std::string_view placeholder = "127.0.1.1";
+    const tcp::endpoint first = ask_name_server(endpoint).front();
+    const bool is_placeholder = first.address().to_string() == placeholder && endpoint.host != placeholder;
+    return is_placeholder ? tcp::endpoint(tcp::v4(), first.port()) : first;
+}
+
 HostAddresses::HostAddresses(Endpoint endpoint, LookUp look_up)
     : endpoint_(std::move(endpoint)), look_up_(std::move(look_up)) {
     std::error_code is_name;

@@ -18,6 +18,8 @@ public:
     using LookUp = std::function<List(const Endpoint&)>;
 
     static List ask_name_server(const Endpoint& endpoint);
+    /// Where a part listens that other machines know by this endpoint. Throws std::system_error.
+    static List::value_type to_listen_on(const Endpoint& endpoint);
 
     explicit HostAddresses(Endpoint endpoint, LookUp look_up = ask_name_server);
 

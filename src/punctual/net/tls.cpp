@@ -390,8 +390,8 @@ private:
 std::unique_ptr<Pending> listen_tls(Loop& loop, const Credential& credential, const Endpoint& endpoint,
                                     OnTlsAccept on_accept, OnTlsRefusal on_refusal) {
     try {
-        return std::make_unique<Listener>(loop, credential, HostAddresses::ask_name_server(endpoint).front(),
-                                          std::move(on_accept), std::move(on_refusal));
+        return std::make_unique<Listener>(loop, credential, HostAddresses::to_listen_on(endpoint), std::move(on_accept),
+                                          std::move(on_refusal));
     } catch (const std::system_error& error) {
         throw std::runtime_error(fmt::format("cannot listen on {}: {}", to_string(endpoint), error.code().message()));
     }

@@ -36,6 +36,8 @@ public:
     GatewayLife(net::Loop& loop, Path folder, SupervisorLink& supervisor)
         : loop_(loop), folder_(std::move(folder)), supervisor_(supervisor) {
         loop.on_signals({restart_signal}, [this] {
+            if (handing_over_)
+                return report_restart(folder_, {false, "it is handing its devices over, and then stops"});
             if (std::exchange(serving_, false)) loop_.stop();
         });
         loop.on_signals({hand_over_signal}, [this] { serving_ ? stop_after_handing_over() : void(raise(SIGTERM)); });

@@ -29,9 +29,13 @@ std::optional<net::Endpoint> running_address() {
     return text != nullptr ? net::parse_endpoint(text) : std::nullopt;
 }
 
-net::Endpoint as_number(const net::Endpoint& endpoint, const std::optional<net::Endpoint>& otherwise = {}) {
+/// Metrics have no authentication, so they are never served more widely than their name says.
+auto first_address(const net::Endpoint& endpoint) { return net::HostAddresses::ask_name_server(endpoint).front(); }
+
+net::Endpoint as_number(const net::Endpoint& endpoint, decltype(first_address)* look_up,
+                        const std::optional<net::Endpoint>& otherwise = {}) {
     try {
-        return {net::HostAddresses::ask_name_server(endpoint).front().address().to_string(), endpoint.port};
+        return {look_up(endpoint).address().to_string(), endpoint.port};
     } catch (const std::system_error& error) {
         if (otherwise) return *otherwise;
         throw std::runtime_error(fmt::format("cannot listen on {}: {}", to_string(endpoint), error.code().message()));
@@ -42,8 +46,9 @@ net::Endpoint as_number(const net::Endpoint& endpoint, const std::optional<net::
 
 GatewaySettings introduce_gateway(GatewaySettings settings, const net::Endpoint& own_address) {
     // The name server may have fallen silent since the check.
-    settings.listen = as_number(settings.listen.value_or(own_address), running_address());
-    if (settings.metrics) settings.metrics = as_number(*settings.metrics);
+    settings.listen =
+        as_number(settings.listen.value_or(own_address), net::HostAddresses::to_listen_on, running_address());
+    if (settings.metrics) settings.metrics = as_number(*settings.metrics, first_address);
     setenv(versions_variable, own_versions().c_str(), 1);
     setenv(address_variable, to_string(*settings.listen).c_str(), 1);
     return settings;
@@ -60,8 +65,8 @@ void check_takeover(const GatewaySettings& settings, const net::Endpoint& own_ad
                         "them again, as the changelog says",
                         own_versions(), running != nullptr ? running : "release 0.1"));
     }
-    if (settings.metrics) as_number(*settings.metrics);
-    net::Endpoint wanted = as_number(settings.listen.value_or(own_address));
+    if (settings.metrics) as_number(*settings.metrics, first_address);
+    net::Endpoint wanted = as_number(settings.listen.value_or(own_address), net::HostAddresses::to_listen_on);
     if (wanted.port == running_address().value_or(net::Endpoint{}).port) wanted.port = 0;  // The gateway has it.
     net::Loop loop;
     net::listen_tls(loop, credential, wanted, {});
