@@ -74,16 +74,14 @@ The swarm now fails an answer that lacks a firing and does not warn. In 454 smal
 
 The warning gives way to any other, since an answer has only one, and "two gateways did not answer" matters more.
 
+## Later changes
+
+The note is now begun [before the valve moves](bugs/power-cut-as-a-valve-fails-safe.md), and [names the last action](bugs/needless-warning-of-forgotten-fail-safes.md). Each write counts against one budget, of 47 and then one in five minutes.
+[An orderly stop](bugs/orderly-stop-loses-fail-safe-actions.md) leaves the actions to the next start. Making the stop wait for the answers was rejected on paper: relays stop at the same time, and the gateways may be gone already.
+Taking every start that follows no orderly stop for a loss was rejected too, since each flicker of power would then warn. [Reports are shorter](bugs/long-fail-safe-report-finds-no-slot.md), since a plan need not have room for long ones.
+
 ## What is left
 
-- In the swarm's seed 540536, an action stands before a command that was obeyed earlier. The valve had restarted 0.2 s after that command. By reading only: it then knew only its fence, and the action's interval may reach back over the command. It is a known issue.
-- In seed 550888, the checker calls a warning needless. By reading only, no answer reached the valve in 40 s of receipts, so its note was still set at its restart. It is a known issue too.
 - Of forgotten actions, history has only the span. It begins 1 or 2 s before the first of them, or up to an hour of running earlier if the valve had had no answer in that life. A valve that has never had one puts the whole retention in doubt.
 - The radio model's 16 bytes of flash hold the counter and one note: a sensor's, or one valve's. The simulator gives each valve a note, as it does a fence, so a device with more flows is assumed to have more flash. No share depends on that.
-- The warning can be needless: if only the answer was lost, or the valve had used up its free writes.
-- Nothing warns until the valve is back with its note, nor if the power goes during the note's write. A `BootCounter` of the user's own keeps the note only if it has `read_valve_note` and `write_valve_note`.
-- A value of over 16 bytes, less its trailing zeros, may not fit the message. The row then has none.
-
-## Details that the manual leaves out
-
-History may leave out a fail-safe value of over 16 bytes.
+- The warning can be needless if the valve had used up its free writes.

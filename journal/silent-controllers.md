@@ -91,6 +91,5 @@ Tests: `SilentController.*`, `PausedController.*`, `BesideABridge.*`, and `test_
 
 ## Details that the manual leaves out
 
-- A dead controller's command whose gateway died too has only its receipt in history, and so no issuer.
 - A controller that can store nothing holds 250,000 rows. Beyond that it drops commands first, and queries for them say so.
 - A change of status has a row from each controller when a primary and a standby both have valves. It also has if the standby has no valve open, once that has made a mark that no other controller made.

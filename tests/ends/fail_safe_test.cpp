@@ -3,6 +3,9 @@
 #include "ends/rig.hpp"
 #include "punctual/mesh/ends/fail_safe_log.hpp"
 #include "punctual/mesh/frame/message_key.hpp"
+#include "punctual/mesh/frame/message_list.hpp"
+#include "punctual/mesh/frame/parcel.hpp"
+#include "punctual/mesh/frame/proof_body.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -158,11 +161,124 @@ TEST_F(FailSafeReports, OfAValveThatKeepsFailingSafeSpareItsFlashAndHideNoLoss) 
     expect_a_loss(lost, 11min, last_start);
 }
 
-TEST_F(FailSafeReports, AreNotedOnTheFlashOnlyAfterTheValveHasMoved) {
-    after_fail_safe = [&] { EXPECT_EQ(device_flash.valve_note_writes, 0); };
+TEST_F(FailSafeReports, SayThatAnActionWasLostIfThePowerWentAsTheValveMoved) {
+    store_for(5s);
+    command(flow, 100);
+    run_for(default_watchdog(flow) - 20ms);
+    // A write that is begun after this does not end in time.
+    const auto notes = device_flash.valve_notes;
+    swallows = true;
+    run_for(30ms);
+    ASSERT_THAT(fail_safes, SizeIs(2));
+    device_flash.valve_notes = notes;
+    restart_device();
+    const Instant last_start = now;
+    swallows = false;
+    store_for(1s);
+    expect_a_loss(fail_safes[1], 3s, last_start);
+}
+
+TEST_F(FailSafeReports, SayNothingOfAnActionThatALastMomentsCommandAverted) {
+    store_for(5s);
+    command(flow, 100);
+    run_for(default_watchdog(flow) - 20ms);
+    command(flow, 101);
+    run_for(100ms);
+    restart_device();
+    store_for(1s);
+    EXPECT_THAT(losses, IsEmpty());
+}
+
+TEST_F(FailSafeReports, NameTheLastActionOfALossSoThatAnUnansweredOneNeedsNoWarning) {
+    store_for(5s);
+    for (const Serial serial : {100, 101}) obey_and_fail_safe(serial);
+    run_for(2s);
+    const FailSafeId last = std::exchange(gateway.fail_safe_reports, {}).back().back().id;
+    for (int count = 0; count < 2; ++count) {
+        restart_device();
+        run_for(100ms);
+        EXPECT_EQ(gateway.fail_safe_reports.back().back().last_lost, FailSafeAnswer::digest_of(last));
+    }
+}
+
+TEST_F(FailSafeReports, OutlastOrderlyStopsWithTheirTrueTimes) {
+    swallows = true;
     run_for(5s);
-    EXPECT_THAT(fail_safes, SizeIs(1));
-    EXPECT_EQ(device_flash.valve_note_writes, 1);
+    obey_and_fail_safe(100);
+    for (int count = 0; count < 2; ++count) {
+        const Buffer bequest = device->bequest(now);
+        now += 1h;
+        restart_device(bequest, 1h);
+        run_for(5s);
+    }
+    swallows = false;
+    store_for(45s);
+    expect_the_last(4);
+    EXPECT_EQ(std::next(stored.begin())->second.next_serial, 101);
+    EXPECT_THAT(losses, IsEmpty());
+    EXPECT_THAT(device->bequest(now), IsEmpty());
+}
+
+TEST_F(FailSafeReports, SayThatActionsWereLostIfThePowerGoesAfterAnOrderlyStop) {
+    store_for(5s);
+    swallows = true;
+    obey_and_fail_safe(100);
+    restart_device(device->bequest(now));
+    run_for(100ms);
+    restart_device();
+    const Instant last_start = now;
+    swallows = false;
+    store_for(1s);
+    expect_a_loss(fail_safes[1], 3s, last_start);
+}
+
+TEST_F(FailSafeReports, OfADeviceThatKeepsNoNotesSayAfterEachRestartThatAnyMayBeLost) {
+    struct BareCounter final : BootCounter {
+        [[nodiscard]] std::uint64_t read() const override { return value; }
+        void write(std::uint64_t written) override { value = written; }
+        std::uint64_t value = 0;
+    } counter;
+    device_counter = &counter;
+    restart_device();
+    store_for(5s);
+    EXPECT_THAT(losses, IsEmpty());
+    restart_device();
+    store_for(1s);
+    ASSERT_THAT(losses, SizeIs(1));
+    EXPECT_EQ(losses[0].lost_since, RoughDate{1});
+    device.reset();
+}
+
+TEST_F(FailSafeReports, OfAClosedValveAreRepeatedUntilOneIsConfirmed) {
+    store_for(5s);
+    command(flow, 100);
+    run_for(100ms);
+    swallows = true;
+    device->close(now, flow.id);
+    run_for(10min);
+    swallows = false;
+    store_for(35s);
+    expect_the_last(2);
+}
+
+TEST_F(FailSafeReports, OfARemovedValveReachAGatewayThatHasRestartedSince) {
+    store_for(5s);
+    command(flow, 100);
+    run_for(100ms);
+    Directory lists = directory_of({});
+    lists.past.flows = {{flow.id, "", FlowOwner{flow.device, Direction::down}}};
+    restart_gateway(lists);
+    device->remove(now, flow.id);
+    store_for(5s);
+    expect_the_last(2);
+}
+
+TEST_F(FailSafeReports, SayHowLongAValveHadRunIfItHadObeyedNothing) {
+    store_for(5s);
+    obey_and_fail_safe(100);
+    store_for(1s);
+    EXPECT_EQ(stored.begin()->second.since_start, default_watchdog(flow));
+    EXPECT_EQ(stored.rbegin()->second.since_start, 0s);
 }
 
 TEST_F(FailSafeReports, OfAValveThatKeepsFailingSafeTakeLittleOfCrowdedAirAndLoseNothing) {
@@ -203,14 +319,33 @@ TEST_F(FailSafeReports, OfAValveThatHasRestartedAreNotTakenForConfirmedByALateAn
     EXPECT_THAT(losses, IsEmpty());
 }
 
-TEST(FailSafeLog, LeavesOutAValueThatIsTooLongForAMessage) {
+TEST(FailSafeLog, SendsTheDigestOfAValueThatIsTooLongForAMessage) {
     for (const auto& [size, is_told] : {std::pair{16, true}, {64, false}}) {
         Flash flash;
         FailSafeLog log(start, {}, flash, {UINT64_MAX, UINT16_MAX});
-        log.add(start, 0, Payload(PayloadBytes(size, 7), {Meaning{UINT32_MAX}}));
-        const FailSafeReport report = log.report(start + 1000h, UINT64_MAX, false);
-        EXPECT_TRUE(report.fits());
-        EXPECT_THAT(report.unpack({}, start, start).at(0).payload, SizeIs(is_told ? size : 0));
+        log.add(start, UINT64_MAX, Payload(PayloadBytes(size, 7), {Meaning{UINT32_MAX}}));
+        const Buffer report = log.report(start + 1000h, false).bytes();
+        EXPECT_LT(report.size(), max_payload_bytes);
+        const FailSafeEvidence action = FailSafeReport::from_bytes(view(report)).value().unpack({}, start, start).at(0);
+        EXPECT_THAT(action.payload, SizeIs(is_told ? size : 0));
+        EXPECT_EQ(action.value_digest, is_told ? std::nullopt : std::optional(fail_safe_digest(PayloadBytes(size, 7))));
+    }
+}
+
+TEST(FailSafeLog, RepeatsAReportInASizeForWhichEveryPlanHasRoom) {
+    for (const bool begins_with_a_loss : {false, true}) {
+        Flash flash;
+        if (begins_with_a_loss) flash.valve_notes[{}] = (std::uint64_t{1} << 58) - 1;
+        FailSafeLog log(start, {}, flash, {UINT64_MAX, UINT16_MAX});
+        for (int count = 0; count < 10; ++count) {
+            log.add(start + 10min, Serial{1} << 55, Payload(PayloadBytes(16, 7), {Meaning{UINT32_MAX}}));
+            log.on_command(start + 10min);
+        }
+        log.report(start + 1000h, false);
+        Message proof{.kind = Kind::proof, .flow = FlowId{0xfffe}};
+        proof.weak_hop = Address{};
+        proof.payload.resize(encode({.fail_safes = log.report(start + 1000h, false)}, 0, proof.flow).size());
+        EXPECT_LE(encoded_bits(proof) + 2, small_parcel_bytes * byte_bits + 1);
     }
 }
 

@@ -95,19 +95,21 @@ Rig::Rig() {
     restart_device();
 }
 
-void Rig::restart_gateway() {
+void Rig::restart_gateway(const std::optional<Directory>& lists) {
     const std::vector<Radio*> radios(8, &radio_);
     root.emplace(now, RootConfig{config(gateway_address), plant_key}, radios, root_flash_, gateway, drops);
-    list_flows();
+    lists ? root->set_directory(*lists) : list_flows();
     root->go_on_air(now, root->boot_count());
     root->set_serving(now, true);
 }
 
-void Rig::restart_device() {
+void Rig::restart_device(const Buffer& bequest, Duration since_bequest) {
     DeviceListener& listener = *this;
     DeviceConfig device_config{config(device_address), keys_of(device_address), {[this] { return now; }}};
     device_config.flow_name = [name = flow_name_at_device](FlowId /*flow*/) { return name; };
     device_config.meaning = [this](FlowId /*flow*/) { return meaning_at_device; };
+    device_config.bequest = bequest;
+    device_config.since_bequest = since_bequest;
     device.emplace(now, device_config, radio_, *device_counter, listener, drops);
     for (const auto& [id, flow] : flows_) device->open(now, flow);
 }

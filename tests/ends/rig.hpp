@@ -23,8 +23,9 @@ public:
     /// Gives the gateway alone other lists, until it restarts or a flow is opened.
     void apply(const FlowSpec& flow) { root->set_directory(directory_of({flow})); }
     /// The device keeps its flash, and opens its flows again.
-    void restart_device();
-    void restart_gateway();
+    void restart_device(const Buffer& bequest = {}, Duration since_bequest = {});
+    /// It finds these `lists`, or else those of the open flows.
+    void restart_gateway(const std::optional<Directory>& lists = {});
     void run_for(Duration time);
     /// Sends a command that was issued now, and whose payload is its serial.
     void command(const FlowSpec& flow, Serial serial, bool in_doubt = true, bool urgent = false);

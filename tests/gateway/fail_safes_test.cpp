@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "gateway/cluster.hpp"
+#include "punctual/values/payload_format.hpp"
 
 namespace punctual::testing {
 namespace {
@@ -47,6 +48,24 @@ TEST_F(FailSafeRows, ThatAreReportedAgainToAnotherGatewayAreOneWithTheTrueTime) 
     EXPECT_LE(rows[0].at, happened);
     EXPECT_GE(rows[0].at + rows[0].uncertainty, happened);
     EXPECT_LT(rows[0].uncertainty, 2s);
+}
+
+TEST_F(FailSafeRows, TakeAValueThatWasTooLongForItsReportFromTheLists) {
+    cluster.directory.instruments.add({.flow = valve, .fail_safe = {42}});
+    ++cluster.directory.version;
+    const Payload listed = format_of(cluster.directory, valve).fail_safe().value();
+    const std::uint32_t digest = fail_safe_digest(listed);
+    cluster.act(0, [&](WiredSide& side, Instant now) { side.follow(now, cluster.directory); });
+    cluster.run_for(1s);
+    cluster.act(0, [&](WiredSide& side, Instant now) {
+        side.on_fail_safes(now, {{.flow = valve, .id = FailSafeId{7}, .at = now, .value_digest = digest}});
+        side.on_fail_safes(now, {{.flow = valve, .id = FailSafeId{8}, .at = now, .value_digest = digest + 1}});
+    });
+    cluster.run_for(1s);
+    const std::vector<wire::HistoryRow> rows = stored_at(0);
+    ASSERT_THAT(rows, SizeIs(2));
+    EXPECT_EQ(rows[0].payload, listed);
+    EXPECT_THAT(rows[1].payload, IsEmpty()) << "the valve's file has another value";
 }
 
 TEST_F(FailSafeRows, CannotBeWrittenByAClient) {

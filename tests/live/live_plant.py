@@ -167,11 +167,7 @@ class ServingTest(LiveTest):
         self.state = self.scratch / "state"
         os.environ["PUNCTUAL_STATE"] = str(self.state)
 
-    def run_plant(self, *options: str, with_valves_notes: bool = False) -> subprocess.Popen[str]:
-        # A valve that was stopped just after failing safe makes history warn. test_fail_safe.py tests that warning.
-        if not with_valves_notes:
-            for note in self.state.glob("devices/*.note"):
-                note.unlink()
+    def run_plant(self, *options: str) -> subprocess.Popen[str]:
         run = self.start("run", self.plant, "--state", self.state, *options)
         eventually(self.readings)
         return run

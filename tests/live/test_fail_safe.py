@@ -55,7 +55,7 @@ class FailSafe(ServingTest):
             with contextlib.suppress(ProcessLookupError):
                 os.kill(process, signal.SIGKILL)
         self.plant_run.wait()
-        self.plant_run = self.run_plant(with_valves_notes=True)
+        self.plant_run = self.run_plant()
 
     def has_unreported_actions(self) -> bool:
         return any(int(note.read_text().split()[-1]) % 2 for note in self.state.glob("devices/*.*.note"))

@@ -20,6 +20,7 @@ Message draw_message(Random& random, bool last_hop) {
     if (message.is_reading()) message.life = random.chance(0.5) ? Life::to_128_ms : static_cast<Life>(random.below(3));
     if (is_proof && !last_hop && random.chance(0.5)) message.life = Life::to_256_ms;
     message.whole_serial = message.goes_down() && random.chance(0.2);
+    message.long_lived = message.goes_down() && random.chance(0.5);
     message.bundled = message.kind == Kind::receipt && random.chance(0.5);
     message.urgent = !last_hop && random.chance(0.1);
     message.brief = message.is_reading() && message.kind != Kind::late_reading && random.chance(0.8);
@@ -36,8 +37,9 @@ Message draw_message(Random& random, bool last_hop) {
 }
 
 auto exact_fields(const Message& m) {
-    return std::tuple(m.kind, m.priority, m.tenure, m.q_class, m.life, m.whole_serial, m.bundled, m.urgent, m.brief,
-                      m.probe, m.merged, m.weak_hop, m.flow, m.merged ? 0 : m.tag, m.serial, m.payload);
+    return std::tuple(m.kind, m.priority, m.tenure, m.q_class, m.life, m.long_lived, m.whole_serial, m.bundled,
+                      m.urgent, m.brief, m.probe, m.merged, m.weak_hop, m.flow, m.merged ? 0 : m.tag, m.serial,
+                      m.payload);
 }
 
 TEST(MessageLists, ComeBackAsSentAndGainNoTime) {

@@ -126,11 +126,12 @@ TEST_F(FailSafes, OfAValveThatWasCutOffAreStoredAndToldOnceItIsBack) {
 
 TEST_F(FailSafes, OfAValveThatRestartsComeAfterTheCommandsOfItsLastStart) {
     happens(30s, 5s, event::PowerOff{{device_of(valve)}});
+    // So it fails safe again, however quickly it rejoins.
+    happens(35s, 3s, event::Obstruct{{device_of(valve)}, 100});
     begin(150s);
     run_until(100s);
-    const std::size_t firings = run().ledger().fail_safes(valve).size();
-    expect_moves(100s, firings > 1 ? "FcFc" : "Fc");
-    EXPECT_EQ(firings, 2);
+    expect_moves(100s, "FcFc");
+    EXPECT_THAT(run().ledger().fail_safes(valve), testing::SizeIs(2));
     end();
 }
 

@@ -128,7 +128,7 @@ TEST_F(Splits, AValveThatHasLostItsFenceDoesNotObeyAnEarlierControllerThatHasNoM
 }
 
 // A valve that was silent is sent spare commands, and has to tell that they are younger than its start.
-TEST_F(Splits, KnownIssueARestartedValveObeysAndThenLosesCommands) {
+TEST_F(Splits, ARestartedValveThatHasObeyedLosesNoMoreCommands) {
     gateways_apart(10);
     const FlowId valve = flow(11, 0, {.direction = Direction::down, .period = 250ms, .deadline = 400ms, .q = 0.9});
     happens(20s, 3s, event::PowerOff{{device_of(valve)}});
@@ -140,8 +140,7 @@ TEST_F(Splits, KnownIssueARestartedValveObeysAndThenLosesCommands) {
     ASSERT_NE(first, messages(valve).end());
     const Duration gap = longest_gap(valve, first->sent.time_since_epoch());
     end();
-    expect_on_some_seeds(to_seconds(gap), {.seeds = 1, .most_wrong = 1},
-                         {.right = testing::Lt(0.9), .at_worst = testing::Lt(4)});
+    EXPECT_LT(to_seconds(gap), 0.9);
 }
 
 // It takes the gateway that has the valve's way down, so each is split off in turn.

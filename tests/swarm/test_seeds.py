@@ -8,7 +8,7 @@ from statistics import fmean
 from typing import Any
 
 import played
-from known_issue import at_least, below, equal_to, expect_known_issue
+from known_issue import at_least, below, equal_to
 from seed_gates import FIRST_SEED, Gate, expect_on_most_seeds, expect_on_some_seeds, play_all
 
 LATE_RETURNS = {"not_readmitted", "stuck"}
@@ -19,7 +19,7 @@ TRIALS_WITH_POOR_PATHS = [1000166, 52000, 1000033, 1000091, 1000311, 1000063, 10
 
 
 class Trials(unittest.TestCase):
-    def report(self, trial: int, seed: int = 1, known: str = "") -> dict[str, Any]:
+    def report(self, trial: int, seed: int = 1) -> dict[str, Any]:
         """`trial` is the swarm's seed, which draws the plant and its faults. `seed` draws only the chance in a run."""
         program = Path(os.environ["PUNCTUAL"])
         arguments = ["swarm", f"--seed={trial}", f"--luck={seed - 1}"]
@@ -32,7 +32,7 @@ class Trials(unittest.TestCase):
 
         report: dict[str, Any] = json.loads(played.once(program, [*arguments], play))
         failures = report["failed"].get(str(trial), {})
-        self.assertLessEqual(failures.keys() - {known}, LATE_RETURNS,
+        self.assertLessEqual(failures.keys(), LATE_RETURNS,
                              f"{failures}: replay with punctual {' '.join(arguments)}")
         return report
 
@@ -43,17 +43,6 @@ class Trials(unittest.TestCase):
         """One trial in 20 leaves a flow out."""
         expect_on_some_seeds(self.late, Gate(66, most_wrong=35, more_per_wrong=9),
                              right=equal_to(False), at_worst=equal_to(True), search_to=400)
-
-    def expect_only(self, kind: str, trial: int) -> None:
-        """A change that draws the trial's luck anew may hide the failure. Then find a seed that shows it."""
-        failures = self.report(trial, known=kind)["failed"].get(str(trial), {})
-        expect_known_issue(kind in failures, right=equal_to(False), at_worst=equal_to(True))
-
-    def test_known_issue_a_fail_safe_action_stands_in_its_place(self) -> None:
-        self.expect_only("history_order", 540536)
-
-    def test_known_issue_history_warns_only_of_actions_that_a_valve_forgot(self) -> None:
-        self.expect_only("history_needless_warning", 550888)
 
     def test_no_trial_leaves_a_flow_out_whatever_its_luck(self) -> None:
         """So a change that always breaks one of these trials is caught, however seldom it breaks others."""

@@ -9,6 +9,7 @@
 #include "punctual/client/valve_guard.hpp"
 #include "punctual/core/fillings.hpp"
 #include "punctual/core/names.hpp"
+#include "punctual/host/bequest_file.hpp"
 #include "punctual/host/boot_counter_file.hpp"
 #include "punctual/host/entropy.hpp"
 #include "punctual/host/ignored_drops.hpp"
@@ -39,7 +40,14 @@ const FlowEntry& entry_of(const DeviceSetup& setup, FlowId flow) {
 const FlowSpec& spec_of(const DeviceSetup& setup, FlowId flow) { return entry_of(setup, flow).spec; }
 
 std::map<FlowId, PayloadFormat> formats_in(const DeviceSetup& setup) {
-    return formats_of({.flows = setup.flows, .instruments = setup.instruments});
+    // Only the lists in force say which readings are faults.
+    std::vector<FlowRange> ranges = setup.ranges;
+    std::erase_if(ranges, [&](const FlowRange& range) {
+        return std::ranges::none_of(setup.flows, [&](const FlowEntry& flow) {
+            return flow.spec.id == range.flow && flow.spec.direction == Direction::down;
+        });
+    });
+    return formats_of({.flows = setup.flows, .ranges = std::move(ranges), .instruments = setup.instruments});
 }
 
 }  // namespace
@@ -55,6 +63,8 @@ struct DeviceClient::Parts {
           boot_counter(options.boot_counter != nullptr ? *options.boot_counter
                                                        : boot_file.emplace(host::boot_counter_path(
                                                              setup_file.parent_path(), setup.device.address))),
+          bequest_file(setup_file.parent_path(), setup.device.address),
+          inherited(bequest_file.take()),
           waker(loop, *options.clock,
                 {[this] { return device.next_wakeup(); }, [this](Instant now) { device.on_wakeup(now); }}),
           radios(waker, std::move(radio), setup.device.address, 1, setup.hardware),
@@ -64,7 +74,9 @@ struct DeviceClient::Parts {
                   options.clock->fresh(),
                   [this](FlowId flow) { return entry_of(setup, flow).name; },
                   setup.former.key,
-                  [this](FlowId flow) { return original_meaning(setup.instruments, flow); }},
+                  [this](FlowId flow) { return original_meaning(setup.instruments, flow); },
+                  std::move(inherited.bequest),
+                  inherited.age},
                  *radios.radios().front(), boot_counter, options.opaque_commands ? listener : guard,
                  host::or_ignored(options.drops)),
           key_check(loop, [this, file = absolute(setup_file)] { check_keys(file); }) {
@@ -117,6 +129,8 @@ struct DeviceClient::Parts {
     ValveGuard guard;
     std::optional<host::BootCounterFile> boot_file;
     BootCounter& boot_counter;
+    host::BequestFile bequest_file;
+    host::BequestFile::Found inherited;
     host::Waker waker;
     host::RemoteRadios radios;
     Device device;
@@ -128,7 +142,7 @@ DeviceClient::DeviceClient(net::Loop& loop, const std::filesystem::path& setup_f
                            DeviceListener& listener, const DeviceOptions& options)
     : parts_(std::make_unique<Parts>(loop, setup_file, std::move(radio), listener, options)) {}
 
-DeviceClient::~DeviceClient() = default;
+DeviceClient::~DeviceClient() { parts_->bequest_file.leave(parts_->device.bequest(parts_->waker.clock().now())); }
 
 const DeviceSetup& DeviceClient::setup() const { return parts_->setup; }
 
@@ -144,8 +158,8 @@ void DeviceClient::set_setup(const DeviceSetup& newer) {
             fmt::format("that setup of {} is for a new transmitter, with another key: restart the device with it",
                         newer.device.name));
     }
-    parts_->set_rows(newer.flows, newer.instruments);
     parts_->setup.ranges = newer.ranges;
+    parts_->set_rows(newer.flows, newer.instruments);
 }
 
 const PayloadFormat& DeviceClient::format(FlowId flow) const {

@@ -15,7 +15,8 @@ struct DeviceOptions {
     const host::HostClock* clock = &host::machine_clock();
     DropSink* drops = nullptr;
     BootCounter* boot_counter = nullptr;  ///< Default: a file beside the setup file.
-    /// For a test bench whose commands are random bytes. Valves ignore `values`, `watchdog_ms` and `fail_safe_value`.
+    /// For a test bench whose commands are random bytes. Valves ignore `values`, limits, `watchdog_ms` and
+    /// `fail_safe_value`.
     bool opaque_commands = false;
 };
 
@@ -32,6 +33,7 @@ public:
     /// Never lose or restore the device's boot counter. The client takes renewed keys from `setup_file` within 4 s.
     DeviceClient(net::Loop& loop, const std::filesystem::path& setup_file, net::Connector radio,
                  DeviceListener& listener, const DeviceOptions& options = {});
+    /// Leaves the fail-safe actions that are still unreported beside `setup_file`, for the next client to report.
     ~DeviceClient();
 
     [[nodiscard]] const DeviceSetup& setup() const;
@@ -44,7 +46,7 @@ public:
     /// Such a valve is first given `on_watchdog` and its fail-safe value. Call `open` to put a new or changed flow in
     /// force.
     void set_flows(std::vector<FlowEntry> flows);
-    /// As `set_flows`, and also takes their values, watchdog times and fail-safe values. Throws
+    /// As `set_flows`, and also takes their values, limits, watchdog times and fail-safe values. Throws
     /// std::invalid_argument if the device has been replaced, or removed and put back: that takes a new client.
     void set_setup(const DeviceSetup& newer);
     void open(FlowId flow);

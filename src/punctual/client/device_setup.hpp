@@ -30,7 +30,8 @@ struct DeviceSetup {
     std::vector<FlowEntry> flows;
     FormerKey former;
     Instruments instruments;
-    /// Those of its readings, for a simulated sensor to keep within. Only the lists in force say what is a fault.
+    /// A valve obeys no command outside its own. A simulated sensor keeps within its own, but only the lists in force
+    /// say which readings are faults.
     std::vector<FlowRange> ranges;
 
     /// Whether both are for one transmitter of one plant, so that only a renewal can have changed its key.

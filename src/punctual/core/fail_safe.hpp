@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 
 #include "punctual/core/bytes.hpp"
 #include "punctual/core/ids.hpp"
@@ -56,12 +57,21 @@ struct FailSafeEvidence {
     /// It happened between this and `uncertainty` later, on the gateway's clock.
     Instant at;
     Duration uncertainty{};
-    /// Empty if the valve's own program decided what to do, or if the value was too long for a message.
+    /// Empty if the valve's own program decided what to do, or if only the `value_digest` fitted a message.
     Payload payload;
     /// From then on, the valve obeyed no command with a lower serial. After a restart this is only its fence.
     Serial next_serial = 0;
     Kind kind = Kind::action;
     RoughDate lost_since{};
+    /// If it had obeyed no command since its start, the time from that start until `at`. Otherwise 0.
+    Duration since_start{};
+    std::optional<std::uint32_t> value_digest;
+    /// The digest of the last action that a loss stands for, if the valve knows it. Once that action is stored, so are
+    /// all before it, and nothing is lost.
+    std::optional<std::uint32_t> last_lost;
 };
+
+/// Stands for a fail-safe value that is too long for a report.
+std::uint32_t fail_safe_digest(const PayloadBytes& value);
 
 }  // namespace punctual

@@ -1,35 +1,86 @@
 #include "punctual/gateway/carried_commands.hpp"
 
 #include "punctual/core/status_timing.hpp"
+#include "punctual/gateway/stored_format.hpp"
 
 namespace punctual {
 namespace {
 
 // From a command's outcome until its row is stored, if the first two gateways that are asked fail.
 constexpr Duration writing_time = 2s;
-// For each client. That many still fit a batch.
-constexpr std::size_t most_commands = 16'384;
+// That many still fit a batch.
+constexpr std::size_t full_page = 4096;
+constexpr const char* page_prefix = "carried/";
 
 }  // namespace
 
-void CarriedCommands::add(Instant now, LinkId client, const FlowSpec& flow, wire::HistoryRow row) {
-    std::deque<Carried>& commands = by_client_[client];
-    if (commands.size() == most_commands) commands.pop_front();
-    commands.push_back({now + flow.deadline + timing::receipt_wait + writing_time, std::move(row)});
+CarriedCommands::CarriedCommands(const Notes& notes, const Ports& ports) : ports_(ports) {
+    for (const auto& [name, note] : notes) {
+        if (!name.starts_with(page_prefix)) continue;
+        Page& page = pages_[name];
+        using Rows = std::vector<wire::HistoryRow>;
+        for (wire::HistoryRow& row : from_note<Rows>(note).value_or(Rows{})) page.push_back({.row = std::move(row)});
+    }
 }
 
-std::vector<wire::HistoryRow> CarriedCommands::take_orphans(Instant now, Clients& clients) {
-    for (auto& [link, commands] : by_client_) {
-        if (const Clients::Client* client = clients.find(link); client != nullptr && client->listens(now)) {
-            while (!commands.empty() && commands.front().forget_at < client->heard_at) commands.pop_front();
-            continue;
+void CarriedCommands::add(Instant now, std::uint64_t controller, const FlowSpec& flow, wire::HistoryRow row) {
+    wire::CarriedCommand command{controller, flow.deadline + timing::receipt_wait, std::move(row)};
+    send_to_peers(now, command);
+    add_copy(now, std::move(command));
+}
+
+void CarriedCommands::add_copy(Instant now, wire::CarriedCommand command) {
+    new_page_.push_back({command.controller, now + command.outcome_within + writing_time, std::move(command.row)});
+    if (new_page_.size() == full_page) save_new_page();
+}
+
+void CarriedCommands::send_to_peers(Instant now, const wire::CarriedCommand& command) {
+    std::size_t sent = 0;
+    // A peer that does not hear the controller stores the command at once, and so is the last resort.
+    for (const bool must_hear : {true, false}) {
+        for (const Ring::Member& peer : ports_.ring.others()) {
+            const bool hears =
+                std::ranges::count(peer.pong.controllers, command.controller, &wire::HeardController::instance) > 0;
+            if (!peer.link || (must_hear && !(hears && peer.answers(now)))) continue;
+            ports_.ring.send(peer, command);
+            ports_.wire.flush(*peer.link);
+            if (++sent == home_disks - 1) break;
         }
-        std::vector<wire::HistoryRow> rows;
-        for (Carried& command : commands) rows.push_back(std::move(command.row));
-        by_client_.erase(LinkId{link});
-        return rows;
+        if (sent > 0) return;
     }
-    return {};
+}
+
+void CarriedCommands::save_new_page() {
+    std::size_t place = 0;
+    while (pages_.contains(page_prefix + std::to_string(place))) ++place;
+    const std::string name = page_prefix + std::to_string(place);
+    std::vector<std::reference_wrapper<const wire::HistoryRow>> rows;
+    for (const Carried& command : new_page_) rows.emplace_back(command.row);
+    ports_.log.set_passing_note(name, to_note(rows));
+    pages_[name] = std::exchange(new_page_, {});
+}
+
+void CarriedCommands::tick(Instant now) {
+    // A note goes a beat after its last command, and so not before the batch that may have taken that over.
+    std::erase_if(pages_, [this](const auto& page) {
+        if (page.second.empty()) ports_.log.set_passing_note(page.first, {});
+        return page.second.empty();
+    });
+    if (!new_page_.empty()) save_new_page();
+
+    std::map<std::optional<std::uint64_t>, Instant> heard;
+    for (const Clients::Client& client : ports_.clients.all()) {
+        if (client.listens(now)) heard[client.hello->controller] = client.heard_at;
+    }
+    for (auto& [name, page] : pages_) {
+        std::vector<wire::HistoryRow> orphans;
+        std::erase_if(page, [&](const Carried& command) {
+            const auto issuer = heard.find(command.controller);
+            if (issuer == heard.end()) orphans.push_back(command.row);
+            return issuer == heard.end() || command.forget_at < issuer->second;
+        });
+        ports_.replicator.add(now, orphans, {});
+    }
 }
 
 }  // namespace punctual

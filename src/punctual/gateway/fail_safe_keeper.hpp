@@ -12,6 +12,7 @@ class FailSafeKeeper {
 public:
     struct Ports {
         const GatewayConfig& config;
+        const DirectoryKeeper& directory;
         const PlantClock& clock;
         Replicator& replicator;
         ValveMemory& valves;
@@ -26,6 +27,8 @@ public:
 
 private:
     [[nodiscard]] wire::HistoryRow row_of(Instant now, const FailSafeEvidence& item) const;
+    /// Empty if the valve sent only a digest, and the lists give it another value.
+    [[nodiscard]] Payload value_of(const FailSafeEvidence& action) const;
     void announce(Instant now, const wire::FailSafes& news) const;
     void answer(Instant now, const FailSafeEvidence& last) const;
 

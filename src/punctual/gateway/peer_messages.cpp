@@ -7,14 +7,16 @@ namespace punctual {
 namespace {
 
 bool makes_sense(const wire::ToPeer& message, Address sender) {
-    return std::visit(Overloaded{
-                          [&](const wire::Batch& batch) { return batch.id.stream.origin == sender; },
-                          [](const wire::Offer& offer) { return offer.well_formed(); },
-                          [](const wire::Want& want) { return want.batches.well_formed(); },
-                          [](const wire::BootCounts& news) { return std::ranges::all_of(news.counts, in_range); },
-                          [](const auto& /*other*/) { return true; },
-                      },
-                      message);
+    return std::visit(
+        Overloaded{
+            [&](const wire::Batch& batch) { return batch.id.stream.origin == sender; },
+            [](const wire::CarriedCommand& command) { return command.row.kind == wire::RowKind::carried; },
+            [](const wire::Offer& offer) { return offer.well_formed(); },
+            [](const wire::Want& want) { return want.batches.well_formed(); },
+            [](const wire::BootCounts& news) { return std::ranges::all_of(news.counts, in_range); },
+            [](const auto& /*other*/) { return true; },
+        },
+        message);
 }
 
 }  // namespace
@@ -55,6 +57,7 @@ bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, w
                 last_arrivals.add_copies(now, batch);
                 valves.add_copies(now, batch);
             },
+            [&](wire::CarriedCommand& command) { carried.add_copy(now, std::move(command)); },
             [&](const wire::Synced& synced) { replicator.on_synced(now, synced.id, peer); },
             [&](const wire::Ping& ping) {
                 to_peers.send(link, wire::Pong{ping.sent_at, ports.wall_clock.utc(now), log.health_as_keeper(now),

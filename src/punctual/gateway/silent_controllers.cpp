@@ -3,14 +3,15 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <set>
 
 #include "punctual/core/status_timing.hpp"
+#include "punctual/wire/history_rows.hpp"
 
 namespace punctual {
 namespace {
 
 constexpr const char* controllers_note = "controllers";
+constexpr const char* held_valves_note = "controllers/valves";
 /// While a controller with flows is heard, the note is written this often. Each time may cost a sync.
 constexpr Duration note_period = 1s;
 /// A controller beats ten times a second, so after this it may have gone.
@@ -28,16 +29,26 @@ struct SavedController {
     static auto fields(auto& self) { return std::tie(self.instance, self.name, self.flows, self.heard_by); }
 };
 
+/// Of a controller whose last commands the gateway may have only in memory.
+struct SavedValves {
+    std::uint64_t instance = 0;
+    NumberSet valves;
+    static auto fields(auto& self) { return std::tie(self.instance, self.valves); }
+};
+
+/// Returns true if that changes the set.
+bool set_member(NumberSet& flows, FlowId flow, bool is_member) {
+    if (flows.contains(number(flow)) == is_member) return false;
+    NumberSet one;
+    one.add(number(flow));
+    is_member ? flows.add(number(flow)) : flows.remove(one);
+    return true;
+}
+
 /// Keeps a controller's `flows` up to date, and returns true if they have changed.
 bool note_state(NumberSet& flows, FlowId flow, FlowState state) {
-    const bool had = flows.contains(number(flow));
-    if (!had && state == FlowState::admitted) flows.add(number(flow));
-    if (had && state == FlowState::closed) {
-        NumberSet closed;
-        closed.add(number(flow));
-        flows.remove(closed);
-    }
-    return flows.contains(number(flow)) != had;
+    const bool is_admitted = state == FlowState::admitted;
+    return (is_admitted || state == FlowState::closed) && set_member(flows, flow, is_admitted);
 }
 
 }  // namespace
@@ -49,6 +60,12 @@ SilentControllers::SilentControllers(Instant now, const Notes& notes, BatchLog& 
     for (auto& [instance, name, flows, heard_by] : saved.value_or(std::vector<SavedController>{})) {
         if (flows.well_formed()) known_[instance] = {std::move(name), std::move(flows), now, heard_by, true};
     }
+    auto held = find_note<std::vector<SavedValves>>(notes, held_valves_note);
+    for (auto& [instance, valves] : held.value_or(std::vector<SavedValves>{})) {
+        if (!known_.contains(instance) || !valves.well_formed()) continue;
+        known_[instance].valves = std::move(valves);
+        known_[instance].failed = {ring.self()};
+    }
 }
 
 void SilentControllers::on_message(Instant now, const wire::Hello& controller, const wire::ToGateway& message) {
@@ -57,6 +74,8 @@ void SilentControllers::on_message(Instant now, const wire::Hello& controller, c
     if (is_new) known.name = controller.name;
     known.heard_at = now;
     known.saved_date.reset();
+    known.failed.clear();
+    known.may_be_cut_off_with_one = false;
     known.keep_until = now + time_to_settle;
     bool has_changed = false;
     if (const auto* grants = std::get_if<wire::Grants>(&message)) {
@@ -67,28 +86,36 @@ void SilentControllers::on_message(Instant now, const wire::Hello& controller, c
             if (row.kind == wire::RowKind::status)
                 has_changed |= note_state(known.flows, row.flow, static_cast<FlowState>(row.code));
         }
+    } else if (const auto* news = std::get_if<wire::Interests>(&message)) {
+        for (const wire::Interest& interest : news->interests) {
+            // The valve may be commanded as soon as it is granted, before this gateway hears of that.
+            const bool may_command = is_holding(interest.stance) || is_asking(interest.stance);
+            has_changed |= set_member(known.valves, interest.valve, may_command);
+        }
     }
     // The note then shares a sync with the row that says `admitted`.
     if (has_changed) save(now);
-    if (!known.flows.empty()) save_at_ = std::min(save_at_, saved_at_ + note_period - beat_period);
+    if (!known.is_idle()) save_at_ = std::min(save_at_, saved_at_ + note_period - beat_period);
 }
 
 std::vector<wire::ControllerSilence> SilentControllers::silences(Instant now) const {
     std::vector<wire::ControllerSilence> silences;
     silences.reserve(known_.size());
-    for (const auto& [instance, known] : known_) silences.push_back({instance, now - known.heard_at});
+    for (const auto& [instance, known] : known_)
+        silences.push_back({instance, now - known.heard_at, known.failed.contains(ring_.self())});
     return silences;
 }
 
 std::vector<wire::HistoryRow> SilentControllers::tick(Instant now, bool can_store) {
-    std::erase_if(known_, [&](const auto& each) { return each.second.flows.empty() && now >= each.second.keep_until; });
+    std::erase_if(known_, [&](const auto& each) { return each.second.is_idle() && now >= each.second.keep_until; });
     // The plant's time of day may be found wrong once the peers' clocks have been heard.
     for (auto& [instance, known] : known_) {
         if (known.saved_date) known.heard_at = std::min(started_at_, now - (clock_.utc(now) - *known.saved_date));
     }
     std::vector<wire::HistoryRow> rows;
     for (auto& [instance, known] : known_) {
-        if (known.flows.empty() || now - known.heard_at < usual_silence) continue;
+        if (known.is_idle() || now - known.heard_at < usual_silence) continue;
+        note_failed_gateways(now, instance, known);
         for (const Ring::Member& member : ring_.others()) ring_.take_interest(member.address, now + 2 * beat_period);
         // After a start, the controllers that run have yet to dial again.
         if (!rows.empty() || now < std::max(known.heard_at, started_at_) + sure_silence) continue;
@@ -98,12 +125,43 @@ std::vector<wire::HistoryRow> SilentControllers::tick(Instant now, bool can_stor
         } else if (!verdict.is_settled) {
             continue;
         }
-        known.flows = {};
+        known.flows = known.valves = {};
         known.keep_until = now + time_to_settle;
         save_at_ = now;
     }
-    if (now >= save_at_) save(now);
+    const auto has_commands_to_lose = [&](const auto& each) { return may_have_unsaved_commands(now, each.second); };
+    if (now >= save_at_ || has_saved_valves_ != std::ranges::any_of(known_, has_commands_to_lose)) save(now);
     return rows;
+}
+
+void SilentControllers::close(Instant now) {
+    for (auto& [instance, known] : known_) {
+        if (!known.failed.contains(ring_.self())) known.valves = {};
+    }
+    if (has_saved_valves_) save(now);
+}
+
+bool SilentControllers::may_have_unsaved_commands(Instant now, const Known& known) const {
+    return !known.valves.empty() && (now - known.heard_at < usual_silence || known.failed.contains(ring_.self()));
+}
+
+void SilentControllers::note_failed_gateways(Instant now, std::uint64_t instance, Known& silent) const {
+    for (const Ring::Member& member : ring_.others()) {
+        const auto theirs = std::ranges::find(member.pong.silences, instance, &wire::ControllerSilence::controller);
+        if (theirs != member.pong.silences.end() && theirs->has_failed) silent.failed.insert(member.address);
+        if (!member.lost_at || silent.saved_date || abs(*member.lost_at - silent.heard_at) > timing::notice) continue;
+        if (!member.link) {
+            silent.failed.insert(member.address);
+        } else if (now - *member.lost_at > usual_silence && !silent.failed.contains(member.address)) {
+            silent.may_be_cut_off_with_one = true;
+        }
+    }
+}
+
+bool SilentControllers::may_lack_commands(Instant now, const Known& silent) const {
+    const auto is_away = [now](const Ring::Member& member) { return !member.answers(now); };
+    if (silent.failed.contains(ring_.self()) && std::ranges::any_of(ring_.others(), is_away)) return true;
+    return silent.failed.size() > 1 || silent.may_be_cut_off_with_one;
 }
 
 SilentControllers::Verdict SilentControllers::ask_peers(Instant now, std::uint64_t instance, const Known& known) const {
@@ -169,18 +227,30 @@ std::vector<wire::HistoryRow> SilentControllers::rows_of(Instant now, const Know
                             .text = reason});
         }
     }
+    if (!may_lack_commands(now, silent)) return rows;
+    for (const NumberSet::Run run : silent.valves.runs()) {
+        for (std::uint64_t valve = run.from; valve < run.to; ++valve) {
+            rows.push_back(wire::dropped_row(static_cast<FlowId>(valve), wire::RowKind::command,
+                                             {at - timing::notice, at + timing::notice}));
+            rows.back().text = "unknown";
+        }
+    }
     return rows;
 }
 
 void SilentControllers::save(Instant now) {
     std::vector<SavedController> saved;
+    std::vector<SavedValves> held;
     for (const auto& [instance, known] : known_) {
         // The controller may be heard until the next note is written.
         const Instant heard_by = known.heard_at + (now - known.heard_at < note_period ? note_period : 0us);
-        if (!known.flows.empty())
+        if (may_have_unsaved_commands(now, known)) held.push_back({instance, known.valves});
+        if (!known.is_idle())
             saved.push_back({instance, known.name, known.flows, known.saved_date.value_or(clock_.utc(heard_by))});
     }
     log_.set_passing_note(controllers_note, to_note(saved));
+    has_saved_valves_ = !held.empty();
+    log_.set_passing_note(held_valves_note, has_saved_valves_ ? to_note(held) : Buffer());
     saved_at_ = now;
     save_at_ = never;
 }

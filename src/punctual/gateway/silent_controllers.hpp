@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "punctual/gateway/batch_log.hpp"
 #include "punctual/gateway/plant_clock.hpp"
@@ -14,6 +15,9 @@ namespace punctual {
 /// A controller promises only while a majority of the gateways hears it. So once enough gateways to meet every majority
 /// have not heard it for the time of notice, its promises have ended. Gateways tell each other for how long each has
 /// not, and keep that on their disks, in case they stop too. See journal/silent-controllers.md.
+///
+/// Its last commands are stored by `CarriedCommands`. But a gateway that was cut off with it may have sent no copies,
+/// and several that failed with it may have had them all in memory. History then warns about that time, for its valves.
 class SilentControllers {
 public:
     SilentControllers(Instant now, const Notes& notes, BatchLog& log, Ring& ring, const PlantClock& clock);
@@ -22,9 +26,11 @@ public:
     void on_message(Instant now, const wire::Hello& controller, const wire::ToGateway& message);
     /// For `wire::Pong`.
     [[nodiscard]] std::vector<wire::ControllerSilence> silences(Instant now) const;
-    /// Call it at each beat. Gives the rows of status to store now, of one controller at a time, and none unless the
+    /// Call it at each beat. Gives the rows to store now, of one controller at a time, and none unless the
     /// gateway `can_store` them.
     std::vector<wire::HistoryRow> tick(Instant now, bool can_store);
+    /// The gateway is stopping in order, and loses no command.
+    void close(Instant now);
 
 private:
     struct Known {
@@ -35,6 +41,11 @@ private:
         bool was_saved = false;             ///< It ran before this start.
         /// A controller without flows is named to the peers until then, so that all who know of it write its rows.
         Instant keep_until;
+        NumberSet valves;                      ///< Those that it holds.
+        std::set<Address> failed;              ///< The gateways that ended as it fell silent.
+        bool may_be_cut_off_with_one = false;  ///< A gateway fell silent with it, and did not end its link.
+
+        [[nodiscard]] bool is_idle() const { return flows.empty() && valves.empty(); }
     };
     /// What the gateways that answer, and this one, know of a controller.
     struct Verdict {
@@ -47,6 +58,9 @@ private:
     /// Whether a peer hears a controller that this gateway does not, and which may have taken any flow over.
     [[nodiscard]] bool misses_a_controller(Instant now) const;
     [[nodiscard]] std::vector<wire::HistoryRow> rows_of(Instant now, const Known& silent, Instant heard_at) const;
+    [[nodiscard]] bool may_have_unsaved_commands(Instant now, const Known& known) const;
+    void note_failed_gateways(Instant now, std::uint64_t instance, Known& silent) const;
+    [[nodiscard]] bool may_lack_commands(Instant now, const Known& silent) const;
     void save(Instant now);
 
     BatchLog& log_;
@@ -56,6 +70,7 @@ private:
     std::map<std::uint64_t, Known> known_;
     Instant saved_at_ = Instant::min();
     Instant save_at_ = never;
+    bool has_saved_valves_ = false;
 };
 
 }  // namespace punctual

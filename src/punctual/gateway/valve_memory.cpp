@@ -107,6 +107,11 @@ void ValveMemory::add_to(wire::FailSafes& known, Instant now, const Valve& valve
     std::ranges::for_each(valve.actions, add_row);
 }
 
+bool ValveMemory::has_action(FlowId valve, std::uint32_t digest) const {
+    const auto digest_of = [](const Kept& action) { return FailSafeAnswer::digest_of(FailSafeId{action.row.serial}); };
+    return valves_.contains(valve) && std::ranges::count(valves_.at(valve).actions, digest, digest_of) > 0;
+}
+
 wire::FailSafes ValveMemory::recall(Instant now) const {
     wire::FailSafes known{.recalled = true};
     for (const auto& [flow, valve] : valves_) {

@@ -29,6 +29,8 @@ public:
     /// Repair has brought these.
     void add_old(Instant now, const wire::Batch& batch) { add_rows(now, batch, false); }
 
+    /// Whether one of the valve's last few actions has that `FailSafeAnswer::digest_of`.
+    [[nodiscard]] bool has_action(FlowId valve, std::uint32_t digest) const;
     /// All that it has of the listed valves.
     [[nodiscard]] wire::FailSafes recall(Instant now) const;
     /// Tells clients what copies have shown, in case they lack a link to the gateway that heard it, and saves the note.

@@ -91,9 +91,9 @@ struct WiredSide::Parts {
     Repair repair;
     Clients clients;
     HistoryScanner scanner{log, stores, clock, clients, to_clients};
-    CarriedCommands carried;
+    CarriedCommands carried{notes_at_start, {log, ring, ports.wire, replicator, clients}};
     ValveMemory valves;
-    FailSafeKeeper fail_safes{{config, clock, replicator, valves, clients, ports.mesh}};
+    FailSafeKeeper fail_safes{{config, directory, clock, replicator, valves, clients, ports.mesh}};
     OwnerBook owners{[this](LinkId link, const wire::Owners& news) { to_clients.send(link, news); }};
     AccessControl access{{clients, directory, owners, ring, clock, audit, std::bind_front(&Parts::on_interests, this)}};
     CheckpointKeeper checkpoints;

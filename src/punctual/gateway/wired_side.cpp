@@ -125,7 +125,7 @@ void WiredSide::Parts::tick(Instant now) {
     if (now >= share_at) share_blocks(now);
 
     for (const LinkId link : clients.take_expired(now)) ports.wire.close(link);
-    if (const auto rows = carried.take_orphans(now, clients); !rows.empty()) replicator.add(now, rows, {});
+    carried.tick(now);
     revocations.tick(now);
     access.tick(now);
     // A message stands in for its device's heartbeat, and a lease has no time to spare for slow disks.
@@ -402,6 +402,8 @@ wire::Renewal WiredSide::follow(wire::FolderSecrets secrets) { return parts_->re
 
 void WiredSide::close_disk(Instant now) {
     parts_->audit.close(now);
+    parts_->carried.tick(now);
+    parts_->silent_controllers.close(now);
     parts_->boots.close();
     parts_->serial_blocks.save_all();
     parts_->checkpoints.close();

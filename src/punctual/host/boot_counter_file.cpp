@@ -57,10 +57,9 @@ std::pair<std::uint64_t, Fences> read_counter(const std::filesystem::path& path)
 
 std::filesystem::path note_path(std::filesystem::path counter) { return counter.replace_extension(".note"); }
 
-/// A line that differs for each start of each machine.
-std::string machine_start() { return net::read_file("/proc/sys/kernel/random/boot_id"); }
-
 }  // namespace
+
+std::string machine_start() { return net::read_file("/proc/sys/kernel/random/boot_id"); }
 
 std::filesystem::path boot_counter_path(const std::filesystem::path& folder, Address address) {
     return folder / fmt::format("{}.boot", number(address));

@@ -13,6 +13,9 @@
 
 namespace punctual::host {
 
+/// A line that differs for each start of each machine.
+std::string machine_start();
+
 /// Nonces are made of the address and the counter, so the file goes by the address, whatever the node is called.
 std::filesystem::path boot_counter_path(const std::filesystem::path& folder, Address address);
 

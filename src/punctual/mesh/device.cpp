@@ -6,10 +6,26 @@
 #include "punctual/mesh/carrier.hpp"
 #include "punctual/mesh/ends/guess_ration.hpp"
 #include "punctual/mesh/ends/valve.hpp"
+#include "punctual/wire/codec.hpp"
 
 namespace punctual {
 
 using namespace mesh;
+
+namespace {
+
+/// Its instants count from the stop.
+struct ValveBequest {
+    FlowId flow{};
+    std::vector<FailSafeLog::Entry> entries;
+
+    void shift(Duration by) {
+        for (FailSafeLog::Entry& entry : entries) entry.at += by;
+    }
+    static auto fields(auto& self) { return std::tie(self.flow, self.entries); }
+};
+
+}  // namespace
 
 class Device::Logic final : private CarrierListener {
 public:
@@ -28,7 +44,9 @@ public:
           listener_(listener),
           clock_(config.clock),
           started_(now),
-          wakeup_(now) {
+          wakeup_(now),
+          inherited_(decode<std::vector<ValveBequest>>(view(config.bequest)).value_or(std::vector<ValveBequest>{})) {
+        for (ValveBequest& valve : inherited_) valve.shift(now.time_since_epoch() - config.since_bequest);
         carrier_->set_keys({config.keys.device, config.former_key});
     }
 
@@ -48,6 +66,10 @@ public:
         } else {
             close_source(now, flow.id);
             open_end(valves_, now, flow, started_, context, listener_, clock_);
+            if (const auto own = std::ranges::find(inherited_, flow.id, &ValveBequest::flow); own != inherited_.end()) {
+                valves_.at(flow.id).end.fail_safes().inherit(now, std::move(own->entries));
+                inherited_.erase(own);
+            }
         }
         carrier_->set_flow(now, flow, true);
     }
@@ -104,6 +126,15 @@ public:
     void on_window_failed(Instant now, std::size_t radio, const WindowFailure& failure) {
         carrier_->on_window_failed(now, radio, failure);
         wakeup_ = std::min(wakeup_, carrier_->next_wakeup());
+    }
+
+    Buffer bequest(Instant now) {
+        std::vector<ValveBequest> left = inherited_;
+        for (auto& [flow, slot] : valves_) {
+            if (auto entries = slot.end.fail_safes().bequest()) left.push_back({flow, std::move(*entries)});
+        }
+        for (ValveBequest& valve : left) valve.shift(-now.time_since_epoch());
+        return left.empty() ? Buffer() : encoded(left);
     }
 
     void list_hot_memory(HotMemory& hot) const {
@@ -196,6 +227,7 @@ private:
     Slots<Valve> valves_;
     Instant wakeup_;
     bool running_ = false;
+    std::vector<ValveBequest> inherited_;  ///< Of the valves that have yet to be opened.
 };
 
 Device::Device(Instant now, const DeviceConfig& config, Radio& radio, BootCounter& boot_counter,
@@ -253,6 +285,8 @@ void Device::on_window_failed(Instant now, std::size_t radio, const WindowFailur
 void Device::on_wakeup(Instant now) { logic_->run(now); }
 
 std::size_t Device::queued() const { return logic_->carrier().queued(); }
+
+Buffer Device::bequest(Instant now) const { return logic_->bequest(now); }
 
 void Device::list_hot_memory(HotMemory& hot) const { logic_->list_hot_memory(hot); }
 

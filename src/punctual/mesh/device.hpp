@@ -46,6 +46,9 @@ struct DeviceConfig {
     std::optional<Key> former_key;
     /// What the flow's payloads mean by the device's file. A valve can open no command that has another meaning.
     std::function<Meaning(FlowId)> meaning = [](FlowId /*flow*/) { return Meaning::bare_float; };
+    /// What the last start's `Device::bequest` gave, and how long ago. Each may be used only once.
+    std::vector<std::uint8_t> bequest;
+    Duration since_bequest{};
 };
 
 /// A sensor, actuator or repeater. A restart is a new Device with the same boot counter.
@@ -67,6 +70,9 @@ public:
     void send(Instant now, FlowId flow, const Payload& payload);
     /// The messages that it holds for sending or forwarding.
     [[nodiscard]] std::size_t queued() const;
+    /// For an orderly stop: the fail-safe actions that its valves have yet to report, which the next start then does.
+    /// Empty if there is nothing to leave. Without it, history warns of their time.
+    [[nodiscard]] std::vector<std::uint8_t> bequest(Instant now) const;
     /// For a host that runs very many devices.
     void list_hot_memory(HotMemory& hot) const;
 

@@ -53,11 +53,12 @@ public:
         return true;
     }
 
-    /// Eight more for each valve, in which it notes whether it has fail-safe actions to report. Without them, history
-    /// gives no warning of those that a loss of power makes it forget. Give the last value written, or 0 if none was.
-    [[nodiscard]] virtual std::uint64_t read_valve_note(FlowId /*flow*/) const { return 0; }
-    /// Begins the write, and neither waits for it nor throws. Called after a fail-safe action, again when that has been
-    /// reported, and once an hour. That is at most 60 times in any hour, and 12 in the long run.
+    /// Eight more for each valve, in which it notes whether it has fail-safe actions to report. Give the last value
+    /// written, or 0 if none was. The default is a note of actions of any date, so without these bytes each loss of
+    /// power makes history warn of all the valve's time before.
+    [[nodiscard]] virtual std::uint64_t read_valve_note(FlowId /*flow*/) const { return count() > 1 ? 1 : 0; }
+    /// Begins the write, and neither waits for it nor throws. Called just before a fail-safe action, again when that
+    /// has been reported, and once an hour. That is at most 60 times in any hour, and 12 in the long run.
     virtual void write_valve_note(FlowId /*flow*/, std::uint64_t /*value*/) {}
 
     /// The boot count: the counter without such a term.

@@ -4,7 +4,7 @@
 #include "punctual/wire/control.hpp"
 
 // A stored row of a fail-safe action has the action's id for its serial, so that all copies of it are one. Its text is
-// the valve's `next_serial`.
+// the valve's `next_serial`, and then its `since_start` in milliseconds, unless that is 0.
 namespace punctual::wire {
 
 /// The action happened between `at` and `uncertainty` later.

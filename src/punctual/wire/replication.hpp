@@ -32,7 +32,16 @@ struct HeardController {
 struct ControllerSilence {
     std::uint64_t controller = 0;  ///< As in its `Hello`.
     Duration silent_for{};
-    static auto fields(auto& self) { return std::tie(self.controller, self.silent_for); }
+    bool has_failed = false;  ///< The gateway failed as that controller held valves, and has not heard it since.
+    static auto fields(auto& self) { return std::tie(self.controller, self.silent_for, self.has_failed); }
+};
+
+/// A command that the sender is about to pass to its mesh: see `CarriedCommands`.
+struct CarriedCommand {
+    std::uint64_t controller = 0;  ///< As in its `Hello`.
+    Duration outcome_within{};
+    HistoryRow row;
+    static auto fields(auto& self) { return std::tie(self.controller, self.outcome_within, self.row); }
 };
 
 /// Names the sender's directory. Whichever end has the higher one sends it.
@@ -178,7 +187,7 @@ struct StoredSwitch {
 
 using ToPeer = std::variant<Batch, Synced, Ping, Pong, Offer, Want, Page, SerialBlocks, DirectoryStamp, DirectoryUpdate,
                             BootCounts, Revoked, Checkpoints, PeerCustody, MeshBytes, Poll, PollAnswer, DirectorySaved,
-                            PlantKeys, AdoptedStreams, StoredSwitch, HighestTerms>;
+                            PlantKeys, AdoptedStreams, StoredSwitch, HighestTerms, CarriedCommand>;
 
 }  // namespace punctual::wire
 

@@ -41,8 +41,7 @@ void write_device_files(const StateFolder& state, const Directory& directory, co
     std::map<Address, Instruments> instruments;
     std::map<Address, std::vector<FlowRange>> ranges;
     for (const auto& [flow, format] : formats_of(directory)) {
-        if (format.flow().direction == Direction::up && format.range() != ValueRange{})
-            ranges[format.flow().device].push_back({flow, format.range()});
+        if (format.range() != ValueRange{}) ranges[format.flow().device].push_back({flow, format.range()});
         Instruments& own = instruments[format.flow().device];
         own.add(format.instrument());
         std::ranges::copy(revisions_of(directory.instruments, flow), std::back_inserter(own.revisions));

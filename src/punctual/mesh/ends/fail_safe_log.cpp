@@ -1,6 +1,7 @@
 #include "punctual/mesh/ends/fail_safe_log.hpp"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "punctual/mesh/frame/bits.hpp"
@@ -24,14 +25,37 @@ constexpr int life_bits = 16;
 
 FailSafeLog::FailSafeLog(Instant now, FlowId flow, BootCounter& flash, const BootReport& start)
     : note_(now, flow, flash),
-      first_id_(low_bits((start.count << life_bits | start.life) << fail_safe_count_bits, fail_safe_id_bits)),
+      next_id_(low_bits((start.count << life_bits | start.life) << fail_safe_count_bits, fail_safe_id_bits)),
+      started_at_(now),
       // Valves that start together call at different times.
       call_at_(now + call_gap - call_gap / 2 * start.life / (1 << life_bits)) {
-    if (note_.unreported_since()) entries_.push_back({.at = now, .lost_since = note_.unreported_since()});
+    if (note_.unreported()) entries_.push_back({.id = FailSafeId{next_id_++}, .at = now, .lost = note_.unreported()});
+}
+
+std::optional<std::vector<FailSafeLog::Entry>> FailSafeLog::bequest() const {
+    return note_.unreported() || !entries_.empty() ? std::optional(entries_) : std::nullopt;
+}
+
+void FailSafeLog::inherit(Instant now, std::vector<Entry> entries) {
+    entries_ = std::move(entries);
+    update_note(now);
 }
 
 RoughDate FailSafeLog::oldest_date() const {
-    return entries_.front().lost_since.value_or(note_.date_of(entries_.front().at));
+    const Entry& oldest = entries_.front();
+    return oldest.lost ? oldest.lost->since : note_.date_of(oldest.at - note_lead);
+}
+
+void FailSafeLog::update_note(Instant now) {
+    std::optional<ValveNote::Unreported> unreported;
+    if (imminent_since_) {
+        unreported = {entries_.empty() ? note_.date_of(*imminent_since_) : oldest_date(),
+                      FailSafeAnswer::digest_of(FailSafeId{next_id_})};
+    } else if (!entries_.empty()) {
+        const Entry& last = entries_.back();
+        unreported = {oldest_date(), last.lost ? last.lost->last : FailSafeAnswer::digest_of(last.id)};
+    }
+    note_.set(now, unreported);
 }
 
 void FailSafeLog::repeat_soon() {
@@ -40,65 +64,78 @@ void FailSafeLog::repeat_soon() {
 }
 
 void FailSafeLog::on_command(Instant now) {
+    started_at_.reset();
     // The first command after an outage shows that a report may now get through.
     if (std::exchange(awaits_command_, false) && repeat_at_ > now + first_repeat_gap) repeat_soon();
 }
 
+void FailSafeLog::set_imminent(Instant now, bool is_imminent) {
+    if (is_imminent == imminent_since_.has_value()) return;
+    imminent_since_ = is_imminent ? std::optional(now) : std::nullopt;
+    update_note(now);
+}
+
 void FailSafeLog::add(Instant now, Serial next_serial, const Payload& value) {
-    entries_.push_back({now, next_serial, value});
+    entries_.push_back({FailSafeId{next_id_++}, now, next_serial, value, now - started_at_.value_or(now)});
     if (entries_.size() > capacity + 1) {
-        entries_[1] = {.at = entries_[1].at, .lost_since = oldest_date()};
+        entries_[1] = {.id = entries_[1].id, .at = entries_[1].at, .lost = {{oldest_date()}}};
         entries_.erase(entries_.begin());
-        ++first_id_;
     }
-    note_.set(now, oldest_date());
+    imminent_since_.reset();
+    update_note(now);
     awaits_command_ = true;
     repeat_soon();
 }
 
 void FailSafeLog::on_answer(Instant now, const FailSafeAnswer& answer) {
     note_.on_date(now, answer.date);
-    // An answer to a call, to another start, or to a report that has been answered already, is out of this range.
-    const std::uint64_t place =
-        low_bits(answer.last - FailSafeAnswer::digest_of(FailSafeId{first_id_}), FailSafeAnswer::digest_bits);
-    if (place < entries_.size()) {
-        entries_.erase(entries_.begin(), entries_.begin() + static_cast<std::ptrdiff_t>(place + 1));
+    // An answer to a call, to another start, or to a report that has been answered already, names none of these.
+    const auto last = std::ranges::find(entries_, answer.last,
+                                        [](const Entry& entry) { return FailSafeAnswer::digest_of(entry.id); });
+    if (last != entries_.end()) {
+        entries_.erase(entries_.begin(), last + 1);
         entries_.shrink_to_fit();
-        first_id_ += place + 1;
+        tries_short_ = false;
         repeat_soon();
     }
-    note_.set(now, entries_.empty() ? std::nullopt : std::optional(oldest_date()));
+    update_note(now);
 }
 
 Instant FailSafeLog::due() const { return std::max(earliest_, entries_.empty() ? call_at_ : repeat_at_); }
 
-void FailSafeLog::give_up(Instant now) {
-    repeat_at_ = never;
-    call_at_ = now + call_gap;
-}
+void FailSafeLog::skip_call(Instant now) { call_at_ = now + call_gap; }
 
-bool FailSafeLog::is_unanswered() const { return repeat_gap_ == longest_repeat_gap; }
-
-FailSafeReport FailSafeLog::report(Instant now, Serial next_serial, bool is_crowded) {
+FailSafeReport FailSafeLog::report(Instant now, bool is_crowded) {
     earliest_ = now + (is_crowded ? crowded_report_gap : report_gap);
     if (entries_.empty()) {
-        call_at_ = now + call_gap;
-        return {.next_serial = next_serial, .first = FailSafeId{first_id_ - 1}};
+        skip_call(now);
+        return {.first = FailSafeId{next_id_ - 1}};
     }
     repeat_gap_ = std::clamp(2 * repeat_gap_, first_repeat_gap, longest_repeat_gap);
     repeat_at_ = now + repeat_gap_;
 
-    const Payload& value = entries_.front().value;
-    FailSafeReport report{.next_serial = next_serial,
-                          .first = FailSafeId{first_id_},
-                          .lost_since = entries_.front().lost_since.value_or(RoughDate{})};
-    report.set_value(value);
-    for (const Entry& entry : entries_) {
-        if (entry.value != value || entry.value.label != value.label) break;
-        report.actions.push_back({static_cast<std::uint64_t>((now - entry.at) / 1ms), next_serial - entry.next_serial});
-        if (entry.lost_since) break;
-        if (report.fits()) continue;
-        report.actions.size() > 1 ? report.actions.pop_back() : report.set_value({});
+    // A long report may find no slot on its way, so every other try is short.
+    const std::size_t room = tries_short_ ? FailSafeReport::short_bytes : FailSafeReport::most_bytes;
+    tries_short_ = !tries_short_;
+
+    const Entry& first = entries_.front();
+    FailSafeReport report{.next_serial = first.next_serial,
+                          .first = first.id,
+                          .since_start_ms = static_cast<std::uint64_t>(first.since_start / 1ms),
+                          .value = first.value};
+    const auto add = [&](const Entry& entry) {
+        report.actions.push_back(
+            {static_cast<std::uint64_t>((now - entry.at) / 1ms), entry.next_serial - first.next_serial});
+        return report.bytes().size() <= room;
+    };
+    if (first.lost) std::tie(report.lost_since, report.digest) = ValveNote::Unreported::fields(*first.lost);
+    if (!add(first) && !first.value.empty()) report.digest = fail_safe_digest(std::exchange(report.value, {}));
+    for (const Entry& entry : std::span(entries_).subspan(1)) {
+        if (first.lost || number(entry.id) != number(first.id) + report.actions.size() || entry.since_start != 0us ||
+            entry.value != first.value || entry.value.label != first.value.label)
+            break;
+        if (add(entry)) continue;
+        report.actions.pop_back();
         break;
     }
     return report;

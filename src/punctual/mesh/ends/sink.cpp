@@ -41,6 +41,17 @@ void Sink::set_directory(const Directory& directory) {
         learn_serial(spec.id, 0);
         if (before.contains(spec.id)) expect_meaning(spec.id, before.at(spec.id).likeliest.meaning);
     }
+    // A valve fails safe as it is removed, and reports that until it is answered.
+    for (const auto& [id, name, owner] : directory.past.flows) {
+        if (!owner || owner->direction != Direction::down || find_known(id) != nullptr ||
+            std::ranges::count(directory.devices, owner->device, &DeviceEntry::address) == 0)
+            continue;
+        if (number(id) >= flows_.size()) flows_.resize(number(id) + 1);
+        const FlowSpec spec{.id = id, .device = owner->device, .direction = Direction::down};
+        flows_[number(id)] = {spec, labels.of(id), name, keys_.hardware(spec.device)};
+        flows_[number(id)]->retired = true;
+        learn_serial(id, 0);
+    }
 }
 
 Meaning Sink::original(FlowId flow, Meaning meaning) const {
@@ -267,13 +278,16 @@ bool Sink::take_proof(Instant now, const FlowSpec& spec, const Message& message,
     const std::optional<Serial> serial = serial_of(now, spec, message, contents);
     Listing& listing = *flows_[number(message.flow)];
     KeyDoubt& doubt = body && body->whole_serial() ? listing.reports : listing.proofs;
-    if (!believe(doubt, message.flow, contents, serial, sent)) return false;
-    if (body->fail_safes) {
+    // The serial of a fail-safe report is an old one, and says nothing of where the flow stands.
+    if (serial && body->fail_safes) {
+        if (!doubt.on_fit()) return false;
         std::vector<FailSafeEvidence> actions = body->fail_safes->unpack(spec.id, sent, now);
-        for (FailSafeEvidence& action : actions) action.payload.label = label_for(spec.id, body->fail_safes->meaning);
+        for (FailSafeEvidence& action : actions)
+            action.payload.label = label_for(spec.id, action.payload.label.meaning);
         if (spec.direction == Direction::down) listener_.on_fail_safes(now, actions);
         return true;
     }
+    if (!believe(doubt, message.flow, contents, serial, sent)) return false;
     Proof proof{.flow = message.flow, .next_serial = *serial, .sent_after = sent, .short_gap = body->short_gap};
     proof.weak_hop = message.weak_hop;
     if (body->report) {

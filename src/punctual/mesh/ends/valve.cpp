@@ -298,8 +298,11 @@ void Valve::on_wakeup(Instant now) {
     fail_safes_.on_wakeup(now);
 }
 
+Instant Valve::imminent_at() const { return watchdog_at_ == never ? never : watchdog_at_ - FailSafeLog::note_lead; }
+
 /// Either call to the application may throw, and the fail-safe value is then still owed.
 void Valve::run_watchdog(Instant now) {
+    fail_safes_.set_imminent(now, now >= imminent_at() || fail_safe_at_ != never);
     if (now >= watchdog_at_) {
         watchdog_at_ = never;
         fail_safe_at_ = now;
@@ -314,10 +317,9 @@ void Valve::run_watchdog(Instant now) {
 }
 
 void Valve::report_fail_safes(Instant now) {
-    // The flow may have been removed, and a gateway that has restarted since will never answer.
-    if (closed_ && (fail_safes_.is_empty() || fail_safes_.is_unanswered())) return fail_safes_.give_up(now);
+    if (closed_ && fail_safes_.is_empty()) return fail_safes_.skip_call(now);
     if (!way_up(now)) return fail_safes_.put_off(now + context_.random.between(way_up_poll / 4, way_up_poll));
-    reporter_.tell_of_fail_safes(now, fail_safes_.report(now, next_serial_, context_.carrier.is_crowded()));
+    reporter_.tell_of_fail_safes(now, fail_safes_.report(now, context_.carrier.is_crowded()));
 }
 
 std::optional<PathReport> Valve::way_up(Instant now) {
@@ -341,7 +343,8 @@ void Valve::report(Instant now) {
 
 Instant Valve::next_wakeup() const {
     const Instant release = waiting_.empty() || waits_for_flash() ? never : release_time(waiting_.front());
-    return std::min({release, next_fence_ ? woken_at_ + flash_poll : never, watchdog_at_, fail_safe_at_, receipts_due(),
+    const Instant watchdog = fail_safes_.is_imminent() ? watchdog_at_ : imminent_at();
+    return std::min({release, next_fence_ ? woken_at_ + flash_poll : never, watchdog, fail_safe_at_, receipts_due(),
                      fail_safes_.next_wakeup(), closed_ ? never : reporter_.due()});
 }
 

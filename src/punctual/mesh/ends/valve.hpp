@@ -33,6 +33,7 @@ public:
     void on_wakeup(Instant now);
     [[nodiscard]] Instant next_wakeup() const;
     [[nodiscard]] const FlowSpec& flow() const { return flow_; }
+    [[nodiscard]] FailSafeLog& fail_safes() { return fail_safes_; }
 
 private:
     /// Its payload has been deciphered.
@@ -66,6 +67,8 @@ private:
     void report(Instant now);
     [[nodiscard]] Duration patience() const;
     void arm_watchdog(Instant now);
+    /// From when the flash must warn of the action that the watchdog will bring.
+    [[nodiscard]] Instant imminent_at() const;
     void run_watchdog(Instant now);
     void report_fail_safes(Instant now);
 

@@ -8,7 +8,7 @@
 namespace punctual::mesh {
 
 /// Every tag covers this, so that nodes of two versions don't hear each other.
-inline constexpr std::uint8_t air_version = 7;
+inline constexpr std::uint8_t air_version = 8;
 
 /// The first field of every frame's body.
 enum class FrameKind : std::uint8_t {

@@ -71,8 +71,7 @@ struct Message {
     Tenure tenure = Tenure::single;
     std::uint8_t q_class = 0;
     Life life = Life::any;
-    /// A command that may have set out with over `short_life`. The air has no code for a spare one that did not.
-    bool long_lived = false;
+    bool long_lived = false;  ///< A command that may have set out with over `short_life`.
     bool unvouched = false;  ///< A command with its whole serial, whose controller is `cut_off`. Only its seal says so.
     bool whole_serial = false;  ///< A command whose valve may not know the serial's block.
     bool bundled = false;       ///< A receipt for several commands: see receipts.hpp.

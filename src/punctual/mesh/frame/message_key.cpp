@@ -148,7 +148,7 @@ Message make_message(Kind kind, const FlowSpec& flow, Serial serial, const Paylo
     Message message = unsealed(kind, flow, serial, payload, expires);
     message.bundled = bundled;
     message.whole_serial = message.goes_down();
-    message.long_lived = message.goes_down() && (message.is_spare() || life_of(kind, flow) > short_life);
+    message.long_lived = message.goes_down() && life_of(kind, flow) > short_life;
     message.unvouched = unvouched;
     message.occasion = occasion;
     key.seal(message, flow, std::max(payload.label.meaning, Meaning::bare_float));

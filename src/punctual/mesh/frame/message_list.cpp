@@ -183,6 +183,7 @@ private:
             const Kind kind = message.kind == Kind::command && message.long_lived ? long_command : message.kind;
             out_.put(number(kind) - number(Kind::receipt), 2);
             out_.put_flag(message.whole_serial || message.bundled);
+            if (kind == Kind::spare_command) out_.put_flag(message.long_lived);
         }
         put_terms(message);
         if (layout_.merges && message.may_merge()) out_.put_flag(message.merged);
@@ -285,8 +286,8 @@ private:
         } else if (form == Form::other) {
             const auto kind = static_cast<Kind>(number(Kind::receipt) + in_.take(2));
             message.kind = kind == long_command ? Kind::command : kind;
-            message.long_lived = kind == long_command || kind == Kind::spare_command;
             (message.goes_down() ? message.whole_serial : message.bundled) = in_.take_flag();
+            message.long_lived = kind == Kind::spare_command ? in_.take_flag() : kind == long_command;
         }
         set_terms(message, take_terms(message));
         message.merged = layout_.merges && message.may_merge() && in_.take_flag();

@@ -208,7 +208,7 @@ Payload encode(const ProofBody& proof, Serial serial, FlowId flow) {
     } else if (proof.short_gap) {
         put_uint(payload, ByteTime::floor(*proof.short_gap), 1);
     } else if (proof.fail_safes) {
-        std::ranges::copy(encoded(*proof.fail_safes), std::back_inserter(payload));
+        std::ranges::copy(proof.fail_safes->bytes(), std::back_inserter(payload));
     } else {
         for (const ProofBody::Sibling& sibling : proof.siblings)
             put_sibling(payload, sibling, {flow, serial, proof.verdict});
@@ -225,8 +225,8 @@ std::optional<ProofBody> decode_proof(const Payload& payload, Serial serial, Flo
     if (code == report_code) {
         sound = take_report(reader, proof.report.emplace(ProofBody::Report{}));
     } else if (code == gap_code && reader.left() > 1) {
-        proof.fail_safes = punctual::decode<FailSafeReport>(reader.take(reader.left()));
-        sound = proof.fail_safes && proof.fail_safes->is_well_formed();
+        proof.fail_safes = FailSafeReport::from_bytes(reader.take(reader.left()));
+        sound = proof.fail_safes.has_value();
     } else if (code == gap_code) {
         proof.short_gap = ByteTime::decode(static_cast<std::uint32_t>(reader.take_uint(1)));
     } else {
