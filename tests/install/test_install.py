@@ -24,6 +24,8 @@ RELEASED_0_2_0 = SOURCE / "tests/install/release-0.2.0.tar.xz"
 RELEASED_WITH_UNSENT_ROWS = SOURCE / "tests/install/release-779c9f2a.tar.xz"
 # Likewise, after `apply` had replaced a sensor and outages of the air had spent the budgets of two strict flows.
 RELEASED_WITH_SPENT_BUDGETS = SOURCE / "tests/install/release-779c9f2a-spent.tar.xz"
+# Likewise by 0.4.0, after its valve had failed safe and the plant had been stopped and started again.
+RELEASED_0_4_0 = SOURCE / "tests/install/release-0.4.0.tar.xz"
 
 
 def take_earlier_dates(before: list[dict[str, Any]], now: list[dict[str, Any]]) -> int:
@@ -105,6 +107,9 @@ class Installed(ProgramTest):
             self.wait_for(rf"{flow} +is refused: {left} of the 16 misses allowed", log, controller)
         self.assertNotIn("admitted", log.read_text())
 
+    def test_the_fourth_releases_state_opens_whole_and_its_example_controller_works(self) -> None:
+        self.upgrade(RELEASED_0_4_0)
+
     def numbering(self) -> dict[str, Any]:
         numbering = json.loads((self.scratch / "state/numbering.json").read_text())
         return {kind: numbering[kind] for kind in ("addresses", "flows")}
@@ -141,8 +146,10 @@ class Installed(ProgramTest):
         for kind in "readings", "commands", "receipts", "status":
             before = list(map(json.loads, (self.scratch / f"history/{kind}.jsonl").read_text().splitlines()))
             now = list(map(json.loads, self.punctual("history", "--kind", kind, "--json", *reader).splitlines()))
-            for row in now:
-                row.pop("quality", None)  # That release did not print it.
+            for row in now if release != RELEASED_0_4_0 else []:
+                row.pop("quality", None)  # Earlier releases did not print it.
+            if release == RELEASED_0_4_0:
+                before.sort(key=lambda row: str(row["time"]))  # Its exports were out of order after a restart.
             if kind == "receipts":
                 self.assertEqual(take_earlier_dates(before, now), receipts_stored_twice)
             # It printed flow by flow, where rows now come in order of time. Each flow's own order must be the same.
