@@ -114,6 +114,16 @@ class LiveTest(ProgramTest):
     def readings(self, *arguments: str | Path) -> list[dict[str, Any]]:
         return [line for line in self.attempt("watch", "--for", "1", *arguments) if line["event"] == "reading"]
 
+    def is_turned_away(self, why: str, *arguments: str | Path) -> bool:
+        """Whether `watch` gets no reading, and fails with these words."""
+        done = subprocess.run([os.environ["PUNCTUAL"], "watch", "--for", "1", *arguments, "--json"],
+                              capture_output=True, text=True)
+        return done.returncode == 3 and why in done.stderr and '"reading"' not in done.stdout
+
+    def is_silent(self, flow: str) -> bool:
+        """Whether `watch` runs, and gets no reading of the flow."""
+        return '"reading"' not in self.punctual("watch", "--for", "1", flow, "--json")
+
     def start_controller(self) -> subprocess.Popen[str]:
         """Returns once it has admitted every flow."""
         controller = self.start("controller", "--json")

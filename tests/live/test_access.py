@@ -34,7 +34,7 @@ class Access(ServingTest):
         client = self.commander("dcs")
         listed = self.state / "gateways/GW-2/revoked.txt"
         listed.write_bytes("gone\r\nDCS \r\n".encode("utf-16"))
-        eventually(lambda: not self.readings("--access", client))
+        eventually(lambda: self.is_turned_away("has been revoked", "--access", client))
         self.assert_revoked(client)
         self.finish(run, interrupt=True)
         listed.unlink()

@@ -38,13 +38,13 @@ class AllGatewaysRestored(SpreadTest):
         self.spread()
         client = self.punctual("credential", "historian").strip()
         self.restore_gateways_after(lambda: self.punctual("credential", "historian", "--revoke"))
-        self.assertFalse(self.readings("--access", client))
+        self.assertTrue(self.is_turned_away("from a backup", "--access", client))
         self.stop_gateways(*GATEWAYS)
         self.start_restored_gateways()
-        self.assertFalse(self.readings("--access", client))
+        self.assertTrue(self.is_turned_away("from a backup", "--access", client))
         self.punctual("renew")
         eventually(self.readings)
-        self.assertFalse(self.readings("--access", client))
+        self.assertTrue(self.is_turned_away("has been revoked", "--access", client))
 
     def test_gateways_that_are_all_restored_hear_no_transmitter_that_was_replaced_since(self) -> None:
         self.spread()
@@ -84,7 +84,7 @@ class AllGatewaysRestored(SpreadTest):
         self.restore_gateways_after(self.provision_without_a_sensor)
         for command in ["renew"], ["credential", "historian", "--revoke"]:
             self.assertIn("never seen in force", self.punctual(*command, status=2))
-        self.assertFalse(self.readings())
+        self.assertTrue(self.is_turned_away("from a backup"))
         self.machine("gateways/GW-2/revoked.unsure").unlink()
         self.assertEqual(self.heard(), {"PT-1.PV", "PT-2.PV", "PT-3.PV"})
 

@@ -104,7 +104,7 @@ class FailedDisk(ServingTest):
         (self.folder / "revoked.txt").write_text("dcs\n")
         self.assertRaises(subprocess.TimeoutExpired, self.gateway.wait, 60)
         eventually(lambda: self.has_metric("serving") and self.has_metric("trouble"))
-        self.assertFalse(self.readings("--access", client))
+        self.assertTrue(self.is_turned_away("has been revoked", "--access", client))
         obstacle.rmdir()
         self.await_words("kept its place")
 
@@ -135,7 +135,7 @@ class FailedDisk(ServingTest):
         self.gateway.send_signal(signal.SIGCONT)
         self.assertIn("goes on as it was", self.await_words("waits for its disk|goes on as it was"))
         (self.folder / "revoked.txt").write_text("dcs\n")
-        eventually(lambda: not self.readings("--access", client))
+        eventually(lambda: self.is_turned_away("has been revoked", "--access", client))
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         with opener.open(f"http://127.0.0.1:{self.port}/metrics", timeout=5) as page:
             self.assertIn(b"punctual_gateway_caught_up", page.read())

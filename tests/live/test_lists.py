@@ -64,14 +64,14 @@ class Lists(ServingTest):
             gateway.send_signal(signal.SIGCONT)
         self.start("devices", site / "devices", "PT-1", "PT-4")
         eventually(lambda: self.readings("PT-1.PV"))
-        self.assertEqual(self.readings("PT-5.PV"), [])
+        self.assertTrue(self.is_silent("PT-5.PV"))
         self.assertNotIn("PT-4", self.listed())
 
         apply = self.start("apply", self.plant, "--json")
         eventually(lambda: "PT-4" in self.listed())
         copy_out()
         eventually(lambda: self.readings("PT-4.PV"))
-        self.assertEqual(self.readings("PT-5.PV"), [])
+        self.assertTrue(self.is_silent("PT-5.PV"))
         apply.send_signal(signal.SIGINT)
         self.assertEqual(json.loads(apply.communicate()[0])["told"], list(GATEWAYS))
 

@@ -73,7 +73,7 @@ class Service(LiveTest):
         eventually(lambda: self.readings(*access))
         self.assertIn("may not command", self.punctual("send", *access, "PV-1.OUT", "1", status=2))
         self.punctual("credential", "historian", "--revoke")
-        eventually(lambda: not self.readings(*access))
+        eventually(lambda: self.is_turned_away("has been revoked", *access))
         self.assertIn("has been revoked", self.punctual("watch", "--for", "1", *access, status=3))
         eventually(self.readings)
 
