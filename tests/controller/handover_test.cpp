@@ -141,6 +141,61 @@ TEST_F(SingleCommand, WaitsForAHolderThatMayBeAboutToReturn) {
     EXPECT_GE(time_to_take(), owner_silence);
 }
 
+struct FirstCommand : testing::Test, Bench {
+    FirstCommand() {
+        ++directory.version;
+        directory.flows[number(valve)].spec.deadline = 3s;
+    }
+    /// A program opens its valve as soon as the gateways have answered.
+    Seat& connect() {
+        Seat& seat = add({});
+        run_for(200ms);
+        seat.controller.open(valve);
+        return seat;
+    }
+};
+
+TEST_F(FirstCommand, OfANewPrimaryWaitsForTheTerm) {
+    run_for(5s);
+    Seat& primary = connect();
+    command(primary);
+    run_for(3s);
+    EXPECT_EQ(primary.results.at(0).outcome, CommandOutcome::confirmed);
+}
+
+TEST_F(FirstCommand, IsTurnedDownAsSoonAsTheValveIsKnownToBeAnothers) {
+    add({valve});
+    run_for(5s);
+    Seat& second = connect();
+    command(second);
+    run_for(200ms);
+    EXPECT_EQ(second.results.at(0).outcome, CommandOutcome::not_sent);
+}
+
+TEST_F(FirstCommand, AfterANewControllersTakeOverWaitsForTheTerm) {
+    add({valve});
+    run_for(5s);
+    Seat& second = connect();
+    second.controller.take_over(valve);
+    command(second);
+    run_for(3s);
+    EXPECT_EQ(second.results.at(0).outcome, CommandOutcome::confirmed);
+}
+
+struct FreedValve : testing::Test, Bench {};
+
+TEST_F(FreedValve, GoesToAWaitingPrimaryBeforeAStandby) {
+    Seat& holder = add({valve});
+    run_for(5s);
+    const Seat& standby = add({valve}, {.role = ControllerRole::standby});
+    const Seat& primary = add({valve});
+    run_for(5s);
+    holder.controller.close(valve);
+    run_for(1s);
+    EXPECT_TRUE(primary.controller.status(valve).in_charge);
+    EXPECT_FALSE(standby.controller.status(valve).in_charge);
+}
+
 TEST_P(Handover, GoesBackToTheControllerThatWasOustedLast) {
     Seat& sender = add({valve});
     for (Seat* holder : {&standby, &primary, &standby}) {

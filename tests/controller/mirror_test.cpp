@@ -52,6 +52,16 @@ TEST_F(SlowLink, ChangesNothingThatAQuickOneHasBrought) {
     EXPECT_EQ(shown(pending), admitted);
 }
 
+TEST_F(SlowLink, ARefusedFlowStaysSoWhileItsNewKeeperHasYetToDecide) {
+    hear(4s, {});
+    FlowStatus own{.flow = flow, .state = refused, .cause = Cause::other_controller};
+    ASSERT_TRUE(mirror.tells(own));
+    hear(100ms, {0ms}, {{flow, 1, number(pending)}});
+    EXPECT_EQ(shown(refused), refused);
+    hear(100ms, {0ms}, {row(2, admitted)});
+    EXPECT_EQ(shown(refused), admitted);
+}
+
 TEST_F(SlowLink, AMarkThatLayInASocketIsNotBelieved) {
     hear(4s, {});
     hear(100ms, {5s}, {row(1, degraded)});

@@ -36,6 +36,20 @@ TEST_F(SplitControllers, APrimaryWithNoWayToTheValveLosesItToAStandbyThatHasOne)
     }
 }
 
+// The gateway first sends its devices away, since it hears only the standby.
+TEST_F(SplitControllers, TheStandbyDoesNotWaitAgainOnceTheGatewayHasTakenTheValveBack) {
+    Seat& primary = add({valve});
+    Seat& standby = add({valve}, as_standby);
+    commands(primary, 5s);
+    cut(primary, {LinkId{0}});
+    const std::optional<Duration> cost = std::exchange(gateways[0].route_cost, std::nullopt);
+    commands(primary, 5s);
+    ASSERT_TRUE(in_charge(primary));
+    gateways[0].route_cost = cost;
+    commands(primary, 1250ms);
+    EXPECT_TRUE(in_charge(standby));
+}
+
 TEST_F(SplitControllers, SoDoesOneWhoseWireTakesLongerThanTheDeadline) {
     Seat& primary = add({valve});
     Seat& standby = add({valve}, as_standby);

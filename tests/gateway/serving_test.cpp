@@ -9,10 +9,10 @@ namespace punctual::testing {
 namespace {
 
 /// The cluster's client is the one in charge at some gateways, and says at the others that it is a standby.
-void run_with_a_primary_at(Cluster& cluster, const std::set<std::size_t>& hearing) {
+void run_with_a_primary_at(Cluster& cluster, const std::set<std::size_t>& hearing, int beats = 30) {
     for (std::size_t gateway = 0; gateway < cluster.client(); ++gateway)
         cluster.send(gateway, wire::Hello{hearing.contains(gateway) ? 1U : 2U, "controller", false});
-    for (int beat = 0; beat < 30; ++beat) {
+    for (int beat = 0; beat < beats; ++beat) {
         // Not every gateway that hears a controller gets its claims.
         if (!hearing.empty()) cluster.send(*hearing.begin(), wire::Claims{"controller", {{valve}}, 1});
         cluster.run_for(100ms);
@@ -33,6 +33,8 @@ TEST(Serving, AGatewayThatHearsOnlyTheStandbyTakesBackDevicesThatHaveNowhereToGo
     cluster[0].only_way = true;
     run_with_a_primary_at(cluster, {1, 2});
     EXPECT_FALSE(cluster[0].serving);
+    run_with_a_primary_at(cluster, {1, 2}, 5);
+    EXPECT_TRUE(cluster[0].serving) << "the standby is promised its valves within 4 s";
     for (int round = 0; round < 5; ++round) {
         run_with_a_primary_at(cluster, {1, 2});
         EXPECT_TRUE(cluster[0].serving);

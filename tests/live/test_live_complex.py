@@ -94,6 +94,29 @@ class Complex(ComplexTest):
         line = next(line for line in map(json.loads, watch.stdout) if line["event"] == "reading")
         self.assertEqual((line["area"], line["flow"]), ("east", "PT-2.PV"))
 
+    def test_a_subscription_waits_for_no_area_that_is_silent(self) -> None:
+        east = self.start("run", self.complex / "east")
+        eventually(lambda: self.readings(self.complex / "east"))
+        self.run_areas()
+        access = self.credential("room")
+        for gateway in (process for name, process in children_of(east).items() if name.startswith("GW-")):
+            os.kill(gateway, signal.SIGSTOP)
+        with punctual.connect_complex(access, timeout=600) as site:
+            site.subscribe("south:PT-1.PV", "east:PT-1.PV")
+            self.assertTrue(site._sessions[2].is_dialling())
+            self.assertEqual(next(site.readings(60)).flow, "south:PT-1.PV")
+
+    def test_a_subscription_passes_over_an_area_with_only_valves(self) -> None:
+        self.run_areas()
+        access = self.punctual("credential", self.complex, "room", "--command", "--only", "LC-9").strip()
+        with punctual.connect_complex(access, role="primary", areas=["south", "north"], timeout=60) as site:
+            self.assertEqual(site.lacking(), {})
+            for names in list[str](), ["LC-9"]:
+                site.subscribe(*names)
+                self.assertEqual(next(site.readings(60)).flow, "north:LT-9.PV")
+                site.unsubscribe(*names)
+            self.assertRaisesRegex(ValueError, "has readings", site.subscribe, "south:LC-9")
+
     def test_names_and_the_end_of_a_run(self) -> None:
         run = self.run_areas()
         self.assertEqual({(line["area"], line["flow"]) for line in self.readings(self.complex, "LC-9", "EAST:pt-3")},

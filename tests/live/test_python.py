@@ -89,6 +89,20 @@ class Readings(PythonTest):
         plant.unsubscribe("PT-1.PV")
         self.assertEqual(list(plant.readings(0.5)), [])
 
+    def test_no_reading_is_good_once_its_flows_mark_has_been_given(self) -> None:
+        (self.plant / "flows.csv").write_text(FLOWS.replace("PT-1,up,200,500", "PT-1,up,200,4000"))
+        run = self.run_plant()
+        plant = self.enterContext(punctual.connect(self.access))
+        plant.subscribe("PT-1.PV")
+        next(each for each in plant.readings(60) if each.quality == "good")
+        list(plant.events(0.1))
+        time.sleep(1)
+        os.kill(children_of(run)["air"], signal.SIGSTOP)
+        self.addCleanup(os.kill, children_of(run)["air"], signal.SIGCONT)
+        eventually(lambda: plant.status("PT-1.PV").state == "degraded")
+        self.assertEqual({event.state for event in plant.events(0.1) if isinstance(event, punctual.Reading)},
+                         {"degraded"})
+
     def test_a_backlog_marks_the_flow_before_it_can_overdraw_the_window(self) -> None:
         (self.plant / "flows.csv").write_text(FLOWS.replace("PT-1,up,200,500,0.9", "PT-1,up,50,3000,0.99"))
         self.run_plant()
@@ -226,3 +240,24 @@ class Commands(PythonTest):
             self.assertRaises(punctual.CommandError, valve.send(3).wait)
             valve.wait_until_ready(take_over=True)
             eventually(lambda: plant.status("PV-1.OUT").in_charge and not standby.status("PV-1.OUT").in_charge)
+
+    def test_a_promised_takeover_keeps_the_valve_in_place(self) -> None:
+        (self.plant / "flows.csv").write_text(FLOWS.replace(",q\n", ",q,watchdog_ms\n").rstrip() + ",900\n")
+        self.run_plant()
+        self.start("send", "PV-1.OUT", "7", "--hold", "--wait", "60")
+        eventually(lambda: self.attempt("history", "--kind", "receipts"))
+        with punctual.connect(self.access, role="primary") as plant, plant.valve("PV-1.OUT") as valve:
+            valve.wait_until_ready(60, promised=True, take_over=True)
+            valve.send(5).wait()
+            moves = [row.value for row in plant.history("PV-1.OUT")]
+        self.assertEqual(set(moves[moves.index(7):moves.index(5)]), {7})
+
+    def test_a_program_that_was_idle_takes_its_valve_back_with_its_first_call(self) -> None:
+        self.run_plant()
+        with punctual.connect(self.access, role="primary") as plant, plant.valve("PV-1.OUT") as valve:
+            valve.wait_until_ready(60)
+            self.start("controller", "--standby")
+            for _ in range(3):
+                before = len(self.attempt("history", "--kind", "receipts"))
+                eventually(lambda: len(self.attempt("history", "--kind", "receipts")) > before + 8)
+                valve.wait_until_ready(take_over=True)

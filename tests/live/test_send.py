@@ -135,6 +135,59 @@ class Send(ServingTest):
         self.punctual("apply", self.plant)
         self.assertEqual(second.wait(60), 1)
 
+    def test_a_promised_takeover_keeps_the_valve_in_place_until_its_command(self) -> None:
+        (self.plant / "flows.csv").write_text(FLOWS.replace(",q\n", ",q,watchdog_ms\n").rstrip() + ",900\n")
+        self.run_plant()
+        self.start("send", "PV-1.OUT", "7", "--hold", "--wait", "60")
+        eventually(self.receipts)
+        self.punctual("send", "PV-1.OUT", "5", "--take-over", "--promised", "--wait", "60")
+        moves = [row["value"] if row["outcome"] != "fail_safe" else "fail_safe"
+                 for row in self.attempt("history", "PV-1.OUT")]
+        self.assertEqual(set(moves[moves.index(7):moves.index(5)]), {7})
+
+    def test_a_hold_that_is_out_of_patience_sends_nothing(self) -> None:
+        self.run_plant()
+        self.punctual("send", "PV-1.OUT", "1", "--wait", "60")
+        # The term takes a moment, in which a single command would wait and then go.
+        for wait in "0", "0.01", "0.02", "0.05", "0.1", "0.2":
+            done = subprocess.run([os.environ["PUNCTUAL"], "send", "PV-1.OUT", "2", "--for", "0", "--wait", wait],
+                                  capture_output=True, text=True)
+            self.assertTrue("not_sent" in done.stdout or "no longer held" in done.stderr, done)
+
+    def test_a_hold_outlasts_a_power_cut_from_which_one_gateway_returns_first(self) -> None:
+        self.provision()
+        self.start("air", self.plant, "--folder", self.state / "air")
+        self.start("devices", self.state / "devices", "PV-1")
+        gateways = [self.start("gateway", self.state / "gateways" / name) for name in GATEWAYS]
+        hold = self.start("send", "PV-1.OUT", "2", "--hold", "--wait", "60")
+        eventually(self.receipts)
+        for gateway in gateways:
+            gateway.kill()
+            gateway.wait()
+        self.start("gateway", self.state / "gateways" / GATEWAYS[0])
+        one_more = [os.environ["PUNCTUAL"], "send", "PV-1.OUT", "3"]
+        eventually(lambda: "turn this client away" in subprocess.run(one_more, capture_output=True, text=True).stderr)
+        for name in GATEWAYS[1:]:
+            self.start("gateway", self.state / "gateways" / name)
+        before = len(eventually(self.receipts))
+        eventually(lambda: len(self.receipts()) > before or hold.poll())
+        self.assertIsNone(hold.poll())
+
+    def test_a_hold_outlasts_a_fence_that_no_controller_has(self) -> None:
+        """As a device shows on restarting, if it keeps one fence for all its valves."""
+        self.run_plant("--without", "PV-1")
+        device = self.start("devices", self.state / "devices", "PV-1")
+        hold = self.start("send", "PV-1.OUT", "2", "--hold", "--wait", "60")
+        eventually(self.receipts)
+        device.kill()
+        device.wait()
+        counter = next(each for each in self.state.glob("devices/*.boot") if "next serial" in each.read_text())
+        counter.write_text(counter.read_text()[:-21] + f"{(5000 << 36) + 1:020}\n")
+        self.start("devices", self.state / "devices", "PV-1")
+        eventually(lambda: hold.poll() or any(row["serial"] > 5000 << 36
+                                              for row in self.attempt("history", "--kind", "receipts")))
+        self.assertIsNone(hold.poll())
+
     def test_a_hold_ends_when_its_credential_is_revoked(self) -> None:
         self.run_plant()
         access = self.punctual("credential", "shift", "--command").splitlines()[0]

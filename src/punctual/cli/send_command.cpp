@@ -9,6 +9,8 @@
 #include "punctual/cli/live_areas.hpp"
 #include "punctual/cli/shared_options.hpp"
 #include "punctual/client/controller_client.hpp"
+#include "punctual/client/position.hpp"
+#include "punctual/client/refusals.hpp"
 #include "punctual/client/rights.hpp"
 #include "punctual/core/status_timing.hpp"
 #include "punctual/plant/words.hpp"
@@ -65,6 +67,7 @@ public:
         // Once the command is out, the valve may have moved. Its outcome and its row in history are then awaited.
         bool stopped = false;
         loop.on_signals({SIGINT, SIGTERM, SIGHUP}, [&] { stopped = true; });
+        port_ = &plant;
         plant.subscribe(*this);
         plant.open(flow.id);
         // The plant's list may change at any time.
@@ -78,7 +81,18 @@ public:
         };
         insist();
         const net::Ticker again(loop, 1s, insist);
-        loop.run_until([&] { return stopped || !listed() || can_send(plant.status(flow.id)); }, from_seconds(wait_s_));
+        const auto is_ready = [&] { return stopped || !listed() || can_send(plant.status(flow.id)); };
+        const net::MachineTime give_up = net::machine_now() + from_seconds(wait_s_);
+        if (take_over_ && promised_) {
+            loop.run_until([&] { return is_ready() || plant.status(flow.id).in_charge; }, from_seconds(wait_s_));
+            // Admission takes longer than a watchdog, and the ousted controller's commands have stopped.
+            while (!is_ready() && net::machine_now() < give_up) {
+                last_repeat_ = client::repeat_position(plant, flow.id).value_or(last_repeat_);
+                loop.run_until(is_ready, std::min<Duration>(flow.period, give_up - net::machine_now()));
+            }
+        } else {
+            loop.run_until(is_ready, from_seconds(wait_s_));
+        }
         if (!listed()) throw BadInput(fmt::format("nothing was sent to {}: it was removed meanwhile", shown(words[0])));
         const FlowStatus status = plant.status(flow.id);
         const Payload payload = payload_for(plant, words[0], std::span(words).subspan(1));
@@ -90,6 +104,8 @@ public:
             result_ = {.outcome = CommandOutcome::not_sent, .why = "the plant's list changed meanwhile"};
         } else if (promised_ && !can_send(status)) {
             result_ = {.outcome = CommandOutcome::not_sent, .why = "the flow was not admitted in time"};
+        } else if (hold_) {
+            result_ = {.outcome = CommandOutcome::not_sent, .why = "the valve could not be commanded in time"};
         } else {
             plant.send(flow.id, payload);
         }
@@ -109,12 +125,14 @@ public:
 
 private:
     void on_command_result(const CommandResult& result) override {
+        if (result.id <= last_repeat_) return;
         // One that has no receipt ends after later ones that have.
         if (!result_ || result.id > result_->id) result_ = result;
     }
-    void on_charge(FlowId /*flow*/, bool in_charge) override {
+    void on_charge(FlowId flow, bool in_charge) override {
         take_over_ = false;
-        was_ousted_ = was_ousted_ || !in_charge;
+        // A device that keeps one fence for all its valves shows a later term as it restarts, though nobody has that.
+        was_ousted_ = was_ousted_ || (!in_charge && !port_->status(flow).vacant);
     }
 
     /// Prints the first outcome and each change of it. It never takes back a valve that it has lost.
@@ -129,8 +147,10 @@ private:
             try {
                 const Payload payload = payload_for(plant, words[0], std::span(words).subspan(1));
                 if (plant.flow(words[0]) != flow) throw BadInput("it was removed meanwhile");
-                if (!plant.refusal().empty()) throw BadInput(plant.why_unanswered());
-                if (!was_ousted_ && plant.status(flow).in_charge) plant.send(flow, payload);
+                if (client::is_lasting(plant.refusal())) throw BadInput(plant.why_unanswered());
+                const FlowStatus status = plant.status(flow);
+                was_ousted_ = was_ousted_ || (!status.in_charge && status.commands_per_second);
+                if (!was_ousted_ && status.in_charge) plant.send(flow, payload);
                 next.set_after(plant.spec(words[0]).period);
             } catch (const BadInput& error) {
                 trouble = error.what();
@@ -203,6 +223,7 @@ private:
     }
 
     LivePlantOptions plant_;
+    const ControlPort* port_ = nullptr;  ///< While it runs.
     bool hex_ = false;
     bool take_over_ = false;
     bool promised_ = false;
@@ -210,6 +231,7 @@ private:
     bool hold_ = false;
     std::optional<double> hold_s_;
     bool was_ousted_ = false;
+    CommandId last_repeat_{};  ///< Up to this one, commands only kept the valve in place.
     double wait_s_ = 10;
     std::optional<CommandResult> result_;
 };

@@ -38,13 +38,17 @@ public:
     }
 
     void on_directory(const Directory& directory) override {
+        // These lists are told only once, so one callback's exception must not cost the other wishes their turn.
+        std::exception_ptr first_thrown;
         for (Wish& wish : std::exchange(wishes, {})) {
-            if (const FlowEntry* flow = find_flow_named(directory, wish.flow)) {
-                grant({&area_, flow->spec.id}, wish.then);
-            } else {
-                wishes.push_back(std::move(wish));
+            const FlowEntry* flow = find_flow_named(directory, wish.flow);
+            try {
+                flow != nullptr ? grant({&area_, flow->spec.id}, wish.then) : wishes.push_back(std::move(wish));
+            } catch (...) {
+                if (!first_thrown) first_thrown = std::current_exception();
             }
         }
+        if (first_thrown) std::rethrow_exception(first_thrown);
     }
 
     std::vector<Wish> wishes;

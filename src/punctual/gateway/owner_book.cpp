@@ -127,6 +127,7 @@ wire::Owner OwnerBook::owner_of(FlowId id, LinkId receiver) const {
         if (!controller.is_running) continue;
         if (link != receiver && !is_holding(entry.interest.stance)) owner.others_wait = true;
         if (link != receiver && entry.interest.stance == Stance::reclaims) owner.other_reclaims = true;
+        if (link != receiver && entry.interest.is_primarys) owner.primary_waits = true;
         if (!entry.has_vote || entry.interest.term <= owner.interest.term) continue;
         owner.interest = entry.interest;
         owner.controller = controller.instance;

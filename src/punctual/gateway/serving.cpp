@@ -12,6 +12,8 @@ constexpr Duration hiccup = 300ms;
 constexpr Duration same_event = 1s;
 // A cell that has another way takes it within this time.
 constexpr Duration moving_time = 5s;
+// A standby that is heard here could take the valves of a cell that stays, and is promised those within 4 s.
+constexpr Duration standbys_wait = 3s;
 // A minority's devices are better off with a controller that may have the majority, so a slow cell is waited for.
 constexpr Duration longest_move = 3 * moving_time;
 
@@ -87,11 +89,13 @@ bool Serving::update(Instant now, bool ready, const std::vector<wire::HeardContr
     const bool may_do_better =
         has_controller ? in_charge_elsewhere && !in_charge_here : peers_went_with_controller(now, ring);
 
+    const auto patience = [&] {
+        return has_controller ? standbys_wait : is_in_majority(now, ring) ? moving_time : longest_move;
+    };
+
     if (!may_do_better) {
         took_back_ = false;
-    } else if (useless_since_ &&
-               mesh.cell_is_stranded(*useless_since_ +
-                                     (has_controller || is_in_majority(now, ring) ? moving_time : longest_move))) {
+    } else if (useless_since_ && mesh.cell_is_stranded(*useless_since_ + patience())) {
         took_back_ = true;
     }
     if (ready && !cut_off && (!may_do_better || took_back_)) {

@@ -1,6 +1,7 @@
 #include "punctual/python/connection.hpp"
 
 #include "punctual/client/flow_choice.hpp"
+#include "punctual/client/position.hpp"
 #include "punctual/plant/words.hpp"
 #include "punctual/values/quality.hpp"
 
@@ -47,19 +48,20 @@ std::set<FlowId> Connection::flows_named(const std::vector<std::string>& names) 
     return chosen;
 }
 
-void Connection::subscribe(const std::vector<std::string>& names, bool wanted) {
+bool Connection::subscribe(const std::vector<std::string>& names, bool wanted) {
     if (!wanted && (names.empty() || std::ranges::count(names, "") > 0)) awaited_.clear();
     std::vector<std::string> listed_names = names;
     if (!wanted) std::erase_if(listed_names, [this](const std::string& name) { return awaited_.erase(name) > 0; });
     if (wanted && version_ == 0) awaited_.insert(names.begin(), names.end());
     if (wanted && version_ == 0 && names.empty()) awaited_.emplace();
-    if (version_ == 0 || (listed_names.empty() && !names.empty())) return;
+    if (version_ == 0 || (listed_names.empty() && !names.empty())) return true;
     const std::set<FlowId> chosen = flows_named(listed_names);
-    if (chosen.empty()) throw std::invalid_argument("nothing that is named has readings");
     for (const FlowId flow : chosen) wanted ? plant.open(flow) : plant.close(flow);
-    if (wanted) return;
-    for (const FlowId flow : chosen) flows_.at(flow).last_serial.reset();
-    inbox_.forget(chosen);
+    if (!wanted) {
+        for (const FlowId flow : chosen) flows_.at(flow).last_serial.reset();
+        inbox_.forget(chosen);
+    }
+    return !chosen.empty();
 }
 
 void Connection::open_valve(FlowId flow) {
@@ -77,6 +79,10 @@ void Connection::close_valve(FlowId flow) {
 std::shared_future<CommandResult> Connection::send(FlowId flow, std::span<const std::string> words, Instant issued) {
     const PayloadFormat& format = listed(flow)->format;
     return commands_[plant.send(flow, format.command(format.parse(words)), issued)].get_future();
+}
+
+void Connection::repeat_position(FlowId flow) {
+    if (const std::optional<CommandId> sent = client::repeat_position(plant, flow)) commands_.try_emplace(*sent);
 }
 
 std::optional<Duration> Connection::commands_overdue_after() const {

@@ -19,10 +19,12 @@ public:
     [[nodiscard]] NamedGateway named(const GatewayStatus& status) const;
     /// Opens or closes the flows of a `FlowChoice`. Only an observer's include valves, since opening one asks for it.
     /// Until the first lists have come, the names wait for lists that have them. An empty name is the whole plant.
-    void subscribe(const std::vector<std::string>& names, bool wanted);
+    /// Returns false if the lists have come, and nothing that is named has readings.
+    bool subscribe(const std::vector<std::string>& names, bool wanted);
     [[nodiscard]] std::vector<std::string> unopened() const;
     [[nodiscard]] std::string in_full(std::string_view name) const;
     void take_over(FlowId flow) { plant.take_over(flow); }
+    void repeat_position(FlowId flow);
     void open_valve(FlowId flow);
     void close_valve(FlowId flow);
     /// `words` are as `PayloadFormat::parse` takes them.

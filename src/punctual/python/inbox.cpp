@@ -16,6 +16,9 @@ constexpr std::size_t most_changes = 100'000;
 void Inbox::put(Event event) {
     const std::lock_guard lock(mutex_);
     if (auto* reading = std::get_if<FlowReading>(&event)) return readings_.push_back(std::move(*reading));
+    if (const auto* change = std::get_if<NamedStatus>(&event);
+        change != nullptr && change->status.state != FlowState::closed)
+        states_[change->status.flow] = change->status.state;
     if (changes_.size() == most_changes) {
         changes_.pop_front();
         ++losses_.lost_changes;
@@ -66,7 +69,10 @@ std::optional<Event> Inbox::take(bool with_changes) {
         if (host::machine_clock().now() > readings_.front().reading.expires) {
             expire(readings_.front().reading);
         } else {
-            next = std::move(readings_.front());
+            FlowReading& due = readings_.front();
+            // Changes overtake readings, and none may be called good once its flow's mark has been given.
+            if (const auto state = states_.find(due.reading.flow); state != states_.end()) due.state = state->second;
+            next = std::move(due);
         }
     }
     return next;

@@ -95,6 +95,7 @@ private:
     std::condition_variable& filled_;
     std::deque<FlowReading> readings_;
     std::deque<Event> changes_;
+    std::map<FlowId, FlowState> states_;  ///< The last of each flow, but for its closing.
     std::vector<Reading> expired_;
     Losses losses_;
 };

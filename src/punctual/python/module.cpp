@@ -134,19 +134,24 @@ void close_all(const std::vector<Session*>& all) {
 
 enum class NameKind : std::uint8_t { flow, past_flow, any };
 
-std::size_t locate(const std::vector<Session*>& areas, const std::string& name, NameKind kind) {
+/// The places of the areas that have the name. Only a bare loop may be in several.
+std::vector<std::size_t> locate(const std::vector<Session*>& areas, const std::string& name, NameKind kind) {
     std::deque<Directory> directories;
     std::vector<client::AreaLists> lists;
     for (Session* area : areas) {
         directories.push_back(ask(*area, [](Connection& to) { return to.plant.directory(); }));
         lists.push_back({area->area, &directories.back()});
     }
-    if (kind == NameKind::flow) return flow_named(lists, name).first;
-    const auto has = [kind](const Directory& directory, std::string_view bare) {
-        return kind == NameKind::any ? client::FlowChoice::knows(directory, bare)
-                                     : client::find_flow_named(with_removed(directory), bare) != nullptr;
-    };
-    return client::locate(lists, name, has).first;
+    if (kind == NameKind::flow) return {flow_named(lists, name).first};
+    if (kind == NameKind::past_flow) {
+        const auto has = [](const Directory& directory, std::string_view bare) {
+            return client::find_flow_named(with_removed(directory), bare) != nullptr;
+        };
+        return {client::locate(lists, name, has).first};
+    }
+    std::vector<std::size_t> places;
+    for (const auto& [place, bare] : client::locate_all(lists, name)) places.push_back(place);
+    return places;
 }
 
 py::tuple split(const std::vector<std::string_view>& areas, const std::string& text) {
@@ -228,8 +233,8 @@ py::list gateways(Session& session) {
     return made;
 }
 
-void subscribe(Session& session, const std::vector<std::string>& names, bool wanted) {
-    perform(session, [&](Connection& to) { to.subscribe(names, wanted); });
+bool subscribe(Session& session, const std::vector<std::string>& names, bool wanted) {
+    return ask(session, [&](Connection& to) { return to.subscribe(names, wanted); });
 }
 
 using FlowNumber = std::underlying_type_t<FlowId>;
@@ -344,6 +349,7 @@ PYBIND11_MODULE(_native, module) {
         .def("open_valve", &on_valve<&Connection::open_valve>)
         .def("close_valve", &on_valve<&Connection::close_valve>)
         .def("take_over", &on_valve<&Connection::take_over>)
+        .def("repeat_position", &on_valve<&Connection::repeat_position>)
         .def("send", send, py::keep_alive<0, 1>())
         .def("report_refusal",
              [](Session& session, const std::string& detail) {

@@ -31,9 +31,12 @@ struct Interest {
     /// The controller has won this term before, so a gateway need only know of no higher one.
     bool resumes = false;
     std::uint64_t number = 0;  ///< Counts the controller's changes, so that no old vote passes for a new one.
+    bool is_primarys = false;  ///< Said only by one that `waits`.
 
     bool operator==(const Interest&) const = default;
-    static auto fields(auto& self) { return std::tie(self.valve, self.stance, self.term, self.resumes, self.number); }
+    static auto fields(auto& self) {
+        return std::tie(self.valve, self.stance, self.term, self.resumes, self.number, self.is_primarys);
+    }
 };
 
 /// From a controller to every gateway: all of its interests when a link comes up, and then those that change.
@@ -51,11 +54,12 @@ struct Owner {
     Term highest = 0;              ///< Of all that the gateway has voted for or heard of.
     bool others_wait = false;      ///< A running controller other than the receiver waits or asks for the valve.
     bool other_reclaims = false;   ///< One of those `reclaims` it.
+    bool primary_waits = false;    ///< One of those is a primary.
 
     bool operator==(const Owner&) const = default;
     static auto fields(auto& self) {
         return std::tie(self.interest, self.controller, self.is_saved, self.highest, self.others_wait,
-                        self.other_reclaims);
+                        self.other_reclaims, self.primary_waits);
     }
 };
 

@@ -24,8 +24,9 @@ constexpr Duration standby_courtesy = 2s;
 constexpr Duration opening_courtesy = 150ms;
 // A primary that is restarted at once leaves its valves to a standby, which has been following their loops.
 constexpr Duration newcomers_courtesy = 300ms;
-// A valve that is let go returns to the controller that it was taken from, which has this long to ask first.
-constexpr Duration reclaimers_lead = 30ms;
+// A valve that is let go returns to the controller that it was taken from, or else goes to a primary. Each has this
+// long to ask first.
+constexpr Duration lead = 30ms;
 
 }  // namespace
 
@@ -67,13 +68,21 @@ void Charge::on_holder(std::uint64_t controller, Serial next_serial) {
     if (term_of(next_serial) >= last_holder_.first) last_holder_ = {term_of(next_serial), controller};
 }
 
-bool Charge::on_claim(const wire::Claim& claim, bool has_way) {
+bool Charge::may_hear_holder(const GatewayLink& gateway) const {
+    // One that has just come back may be about to.
+    return rival_holds(owner_at(gateway)) ||
+           around_.gateways.listening_since(around_.now, gateway.gateway) > around_.now - longest_stranding;
+}
+
+bool Charge::on_claim(const wire::Claim& claim, bool has_way, bool holder_may_learn_it) {
     const Term term = term_of(claim.next_serial);
     if (term < term_of(highest_) || (next_ && claim.next_serial <= *next_)) return false;
     on_serial(claim.next_serial);
-    const Instant outdone_since = is_stranded(term) ? std::min(stranded_->outdone_since, around_.now) : around_.now;
+    const Instant since = is_stranded(term) ? stranded_->since : around_.now;
+    const Instant outdone_since =
+        is_stranded(term) && holder_may_learn_it ? std::min(stranded_->outdone_since, around_.now) : since;
     stranded_.reset();
-    if (claim.stranded) stranded_ = {term, has_way ? outdone_since : never};
+    if (claim.stranded) stranded_ = {term, since, has_way ? outdone_since : never};
     return true;
 }
 
@@ -159,9 +168,21 @@ bool Charge::has_let_others_go_first(Lookout& lookout, bool has_way) const {
         return false;
     if (is_asking() || !is_said([](const wire::Owner& owner) { return owner.others_wait; })) return true;
     if (!lookout.passed(listened + newcomers_courtesy + 4 * long_wire)) return false;
-    return was_replaced_ || vacant_since_ == never ||
-           !is_said([](const wire::Owner& owner) { return owner.other_reclaims; }) ||
-           lookout.passed(vacant_since_ + reclaimers_lead);
+    if (was_replaced_ || vacant_since_ == never) return true;
+    const bool other_reclaims = is_said([](const wire::Owner& owner) { return owner.other_reclaims; });
+    const bool yields = !is_primary && is_said([](const wire::Owner& owner) { return owner.primary_waits; });
+    return lookout.passed(vacant_since_ + (other_reclaims ? lead : 0us) + (yields ? lead : 0us));
+}
+
+bool Charge::expects_gain(Lookout& lookout, Instant opened) const {
+    if (is_asking()) return true;
+    const auto is_pulsing = [this](const GatewayLink& gateway) {
+        return gateway.ready && gateway.is_pulsing(around_.now);
+    };
+    if (held() || around_.observer() || std::ranges::none_of(around_.gateways.all(), is_pulsing)) return false;
+    if (!lookout.passed(insisting_until_)) return true;
+    return around_.config.role == ControllerRole::primary && !is_said(std::bind_front(&Charge::rival_holds, this)) &&
+           !lookout.passed(opened + insistence);
 }
 
 bool Charge::may_ask(Lookout& lookout, bool has_way) const {
@@ -201,7 +222,11 @@ bool Charge::review(Lookout& lookout, const Need& need) {
                lookout.passed(need.opened + opening_courtesy + 2 * around_.gateways.long_wire());
     };
     if (!may_ask(lookout, need.has_way) || !has_let_a_primary_open()) {
-        if (!around_.observer()) around_.owners.set({valve_, was_replaced_ ? Stance::reclaims : Stance::waits});
+        if (!around_.observer()) {
+            around_.owners.set({.valve = valve_,
+                                .stance = was_replaced_ ? Stance::reclaims : Stance::waits,
+                                .is_primarys = !was_replaced_ && around_.config.role == ControllerRole::primary});
+        }
         return false;
     }
     if (has_won()) return true;

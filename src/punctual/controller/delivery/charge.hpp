@@ -33,7 +33,9 @@ public:
     /// That controller has saved a checkpoint while in charge.
     void on_holder(std::uint64_t controller, Serial next_serial);
     /// Another controller says that it is in charge. Returns false if it is one that has been replaced.
-    bool on_claim(const wire::Claim& claim, bool has_way);
+    /// It can't learn of a way that only gateways have which do not hear it.
+    bool on_claim(const wire::Claim& claim, bool has_way, bool holder_may_learn_it);
+    [[nodiscard]] bool may_hear_holder(const GatewayLink& gateway) const;
     /// Call it when a gateway has named another owner, before `review`.
     void on_owner(const wire::Owner& owner);
     /// For a short time, asks for the valve even if another controller holds it.
@@ -49,6 +51,8 @@ public:
 
     [[nodiscard]] bool held() const { return next_.has_value(); }
     [[nodiscard]] bool is_asking() const { return wire::is_asking(interest().stance); }
+    /// It asks for the valve, or has just been told to and is only listening for other controllers first.
+    bool expects_gain(Lookout& lookout, Instant opened) const;
     /// Whether it would ask for the valve now, if that were wanted.
     bool may_ask(Lookout& lookout, bool has_way) const;
     /// A majority of the gateways answers, but too few of them may vote.
@@ -67,7 +71,8 @@ private:
     /// A holder whose last claim said that it has no way to the valve.
     struct Stranded {
         Term term = 0;
-        Instant outdone_since = never;  ///< Since when this controller has had one.
+        Instant since;
+        Instant outdone_since = never;  ///< Since when it would have had one, if it could have this controller's.
     };
 
     [[nodiscard]] wire::Interest interest() const { return around_.owners.interest_in(valve_); }

@@ -63,7 +63,8 @@ void ValveFlow::send(CommandId id, const Payload& payload, Instant issued, bool 
 
 void ValveFlow::on_gain_known() {
     gain_untold_ = false;
-    expects_gain_ = charge_.is_asking();
+    Lookout lookout(around().now);
+    expects_gain_ = is_wanted() && charge_.expects_gain(lookout, opened());
 }
 
 void ValveFlow::leave_unsent(const Sent& command, DropReason reason, std::string_view why) {
@@ -272,7 +273,8 @@ void ValveFlow::on_own_account(const Account& copy) {
 }
 
 void ValveFlow::on_claim(const std::string& controller, const wire::Claim& claim) {
-    if (!charge_.on_claim(claim, has_way())) return;
+    const auto hears_it = around().gateways.with_link(std::bind_front(&Charge::may_hear_holder, &charge_));
+    if (!charge_.on_claim(claim, has_way(), routes_.any_from(around().now, hears_it))) return;
     rival_name_ = controller;
     rival_claim_ = claim;
     rival_heard_ = around().now;
@@ -469,7 +471,7 @@ void ValveFlow::review_charge(Lookout& lookout) {
     const bool needs_it = is_wanted() || !awaiting_votes_.empty();
     if (charge_.review(lookout, {needs_it, !charge_.held() && has_way(), opened(), past_is_unknown()})) take_charge();
     const bool expected = expects_gain_;
-    if (expected && !charge_.is_asking()) end_wait_for_votes(lookout);
+    if (expected && !charge_.expects_gain(lookout, opened())) end_wait_for_votes(lookout);
     if (is_handing_over() && (!is_open() || !charge_.held() || lookout.passed(hands_over_by_))) {
         hands_over_by_ = never;
         close();

@@ -168,6 +168,10 @@ FlowStatus Mirror::stepped(FlowStatus next) const {
     const auto found = told_.find(next.flow);
     if (found == told_.end() || next.state == FlowState::degraded) return next;
     const FlowStatus& told = found->second.status;
+    if (told.state == FlowState::refused && next.state == FlowState::pending) {
+        std::tie(next.state, next.cause, next.blame, next.reason, next.since) =
+            std::tie(told.state, told.cause, told.blame, told.reason, told.since);
+    }
     if (told.state != FlowState::admitted && told.state != FlowState::degraded) return next;
     // A keeper's own mark has lasted by its clock.
     const Taken* taken = believed(next.flow);

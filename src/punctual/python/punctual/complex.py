@@ -1,4 +1,5 @@
 """The connection to a complex of plants."""
+import math
 import os
 import time
 from collections.abc import Iterable, Sequence
@@ -6,6 +7,9 @@ from collections.abc import Iterable, Sequence
 from . import _native
 from .plant import Plant, Role, _duration, _folder
 from .valve import POLL_S
+
+# A subscription needs no lists, but a mistaken name is found at once in those of an area that answers this promptly.
+PROMPT_S = 0.25
 
 
 def connect_complex(access: str | os.PathLike[str] | None = None, *, role: Role = "observer",
@@ -27,15 +31,16 @@ def connect_complex(access: str | os.PathLike[str] | None = None, *, role: Role 
 class ComplexClient(Plant):
     """From `connect_complex`. It has the calls of a `Plant`, and no area waits for another.
 
-    A name is `AREA:NAME`, or bare if only one area has it, and every name that it gives has that form. A call about an
-    area that has never answered raises ConnectionError, except that `subscribe` takes effect once the area does, which
-    a `PlantChange` tells. `flows` and `gateways` leave such areas out: `lacking` names them.
+    A name is `AREA:NAME`, or bare if it is a loop or only one area has it, and every name that it gives has that form.
+    A call about an area that has never answered raises ConnectionError, except that `subscribe` takes effect once the
+    area does, which a `PlantChange` tells. `flows` and `gateways` leave such areas out: `lacking` names them.
     """
 
     def __init__(self, sessions: Sequence[_native.Session], role: Role, timeout: float) -> None:
         super().__init__(sessions, role)
         self.areas = [session.area for session in sessions]
         self._patient_until = time.monotonic() + timeout
+        self._prompt_until = time.monotonic() + PROMPT_S
 
     def lacking(self) -> dict[str, str]:
         """The areas that have never answered, each with the reason. One that is lost later has its flows marked."""
@@ -49,9 +54,9 @@ class ComplexClient(Plant):
     def _unanswered(self) -> dict[str, str]:
         return {session.area: why for session in self._sessions if (why := session.why_unanswered())}
 
-    def _await(self, sessions: Iterable[_native.Session]) -> None:
+    def _await(self, sessions: Iterable[_native.Session], until: float = math.inf) -> None:
         for session in sessions:
-            while session.is_dialling() and time.monotonic() < self._patient_until:
+            while session.is_dialling() and time.monotonic() < min(until, self._patient_until):
                 time.sleep(POLL_S)
 
     def _listed(self) -> Sequence[_native.Session]:
@@ -61,9 +66,16 @@ class ComplexClient(Plant):
     def _locate(self, name: str, kind: _native.NameKind) -> tuple[_native.Session, str]:
         place, bare = _native.split_name(self.areas, name)
         if place is None:
-            place = _native.locate(self._listed(), name, kind)
+            [place] = _native.locate(self._listed(), name, kind)
         session = self._sessions[place]
         self._await([session])
-        if kind != _native.NameKind.any and (why := session.why_unanswered()):
+        if why := session.why_unanswered():
             raise ConnectionError(f"{session.area}: {why}")
         return session, bare
+
+    def _locate_all(self, name: str) -> list[tuple[_native.Session, str]]:
+        place, bare = _native.split_name(self.areas, name)
+        places = _native.locate(self._listed(), name, _native.NameKind.any) if place is None else [place]
+        sessions = [self._sessions[each] for each in places]
+        self._await(sessions, self._prompt_until)
+        return [(session, bare) for session in sessions]

@@ -141,12 +141,17 @@ class Plant:
         """The session that a name belongs to, and what it is called there."""
         return self._sessions[0], name
 
+    def _locate_all(self, name: str) -> list[tuple[_native.Session, str]]:
+        """The same for a flow, a device, or a loop that may be in several sessions."""
+        return [(self._sessions[0], name)]
+
     def _subscribe(self, names: Sequence[str], wanted: bool) -> None:
         parts: dict[_native.Session, list[str]] = {}
-        for session, bare in [self._locate(name, NameKind.any) for name in names]:
+        for session, bare in [found for name in names for found in self._locate_all(name)]:
             parts.setdefault(session, []).append(bare)
-        for session, own in (parts or {session: [] for session in self._sessions}).items():
-            session.subscribe(own, wanted)
+        parts = parts or {session: [] for session in self._sessions}
+        if not any([session.subscribe(own, wanted) for session, own in parts.items()]):
+            raise ValueError("nothing that is named has readings")
 
     def _rows(self, flow: str, kind: RowKind, start: datetime | None, end: datetime | None) -> Iterator[Any]:
         reasons: dict[str, None] = {}

@@ -1,4 +1,5 @@
 """Commanding a valve."""
+import math
 import time
 from contextlib import suppress
 
@@ -70,8 +71,10 @@ class Valve:
         """Waits until commands can be sent, or raises TimeoutError with the reason.
 
         With `promised`, the flow must be admitted too. `take_over` takes the valve from the controller that has it.
+        With both, the valve's last confirmed command is repeated meanwhile, so that its watchdog does not fire.
         """
         give_up = time.monotonic() + timeout
+        repeat_at = 0.0 if promised and take_over else math.inf
         while True:
             number = self._require_open()
             status = self._session.status(self._bare_name)
@@ -79,9 +82,13 @@ class Valve:
                 return
             if time.monotonic() >= give_up:
                 raise TimeoutError(f"{self.name} is {status.state}" + (status.reason and f": {status.reason}"))
-            take_over = take_over and not status.in_charge
+            # After a pause, the valve seems to be in this connection's charge until the gateways have been heard.
+            take_over = take_over and not status.can_command
             if take_over:
                 self._session.take_over(number)
+            if status.in_charge and time.monotonic() >= repeat_at:
+                repeat_at = time.monotonic() + self._session.flow(self._bare_name)[1].period
+                self._session.repeat_position(number)
             time.sleep(POLL_S)
 
     def send(self, /, *values: float, **named: float) -> Command:
