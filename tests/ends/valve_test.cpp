@@ -445,6 +445,15 @@ TEST_F(CrowdedReceipts, ThatWereLostAreRepeatedForAControllerInDoubt) {
     EXPECT_LT(now, issued[1] + 1s);
 }
 
+TEST_F(CrowdedReceipts, OfAnEarlierTermAreNotRepeatedBesideTheNextControllersFirst) {
+    ASSERT_THAT(receipts_after({0, 1, 2, 3}), testing::SizeIs(4));
+    const Serial first = first_serial_of(1) + 1;
+    root->send_command(now, flow.id, first, numbered(first), now + flow.deadline, {true, true, true});
+    run_for(250ms);
+    EXPECT_EQ(gateway.arrivals.back().serial, first);
+    EXPECT_EQ(drops.count(DropReason::bad_tag), 0);
+}
+
 TEST_F(CrowdedReceipts, OfLongCommandsGoAtOnceSinceARelaysSlotMayHoldNoBundle) {
     flow.payload_bytes = 16;
     open(flow);

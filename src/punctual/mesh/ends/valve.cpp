@@ -263,6 +263,8 @@ void Valve::send_receipts(Instant now, bool urgent) {
 void Valve::repeat_receipts(Instant now) {
     // Repeats would double a backlog, whose lateness would then ask for repeats for ever.
     if (context_.carrier.has_waiting(flow_.id, now - slow_way_up)) return;
+    // Gateways would take an earlier term's low bits for this term's, and drop all that shares their frame's tag.
+    std::erase_if(sent_receipts_, [&](const Receipt& sent) { return term_of(sent.serial) != term_of(next_serial_); });
     auto next =
         std::ranges::find_if(sent_receipts_, [&](const Receipt& sent) { return now - sent.at < oldest_to_repeat; });
     while (next != sent_receipts_.end() && now - next->at >= youngest_to_repeat) {
