@@ -85,6 +85,20 @@ TEST_F(ValvesState, AnOldActionIsNotToldBecauseOneGatewayLacksTheReceiptsSince) 
     EXPECT_THAT(told, IsEmpty());
 }
 
+TEST_F(ValvesState, AReceiptEndsAnActionThoughTheClocksWereSetBackBetweenThem) {
+    tell(wire::FailSafes{{receipt(5, 10min), action(1, 5, 3s)}, true, {500ms, 3s}});
+    run_for(500ms);
+    EXPECT_FALSE(status().fail_safe);
+    EXPECT_TRUE(status().last_confirmed);
+}
+
+TEST_F(ValvesState, TheActionOfALaterStartHoldsThoughItsDateIsEarlier) {
+    constexpr std::uint64_t next_start = std::uint64_t{1} << fail_safe_count_bits;
+    tell(wire::FailSafes{{receipt(5, 10min), action(next_start, 6, 10min), action(1, 5, 9s)}, true, {5s, 1s, 9s}});
+    run_for(500ms);
+    EXPECT_EQ(status().fail_safe.value().payload, payload_of(next_start));
+}
+
 TEST_F(ValvesState, AnActionThatHasBeenForgottenHereIsNotToldAgain) {
     const HistoryRow first = action(1, 5, 0s);
     for (std::uint64_t id = 1; id <= 40; ++id) {

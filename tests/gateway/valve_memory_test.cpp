@@ -69,6 +69,24 @@ TEST_F(RecalledValves, OutlastTheirRowsAndAPowerCut) {
     EXPECT_THAT(serials(recalled()), ElementsAre(last, 777));
 }
 
+TEST_F(RecalledValves, KeepTheirDatesAndTheirOrderAcrossAStepOfTheClocks) {
+    constexpr std::uint64_t next_start = std::uint64_t{1} << fail_safe_count_bits;
+    const UtcTime obeyed = cluster.utc();
+    obey();
+    fail_safe(777);
+    for (std::size_t gateway = 0; gateway < 3; ++gateway) cluster[gateway].clock_step = -10min;
+    cluster.run_for(5s);
+    fail_safe(next_start);
+    cluster.send(0, wire::Hello{1, "controller", false});
+    cluster.run_for(100ms);
+    const wire::FailSafes known = recalled();
+    ASSERT_THAT(serials(known), ElementsAre(last, 777, next_start));
+    EXPECT_LT(abs(known.rows[0].at - obeyed), 100ms);
+    EXPECT_THAT(known.ages[0], AllOf(Ge(5s), Le(6s)));
+    cut_power();
+    EXPECT_GT(recalled().ages.at(0), std::chrono::years{10}) << "its date lies ahead";
+}
+
 TEST_F(RecalledValves, ComeAgainToAClientThatWasPaused) {
     fail_safe(776);
     fail_safe(777);

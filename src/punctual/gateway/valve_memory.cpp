@@ -19,6 +19,11 @@ constexpr Duration copy_settles = 1s;
 // A valve that has been sent nothing for this long may have failed safe, though another disk has the action.
 constexpr Duration pause_in_receipts = 2s;
 
+// A client takes so old a row's age for unknown, and goes by dates.
+constexpr Duration unknown_age = std::chrono::years{20};
+// Gateways' clocks agree better than this.
+constexpr Duration date_slack = 2s;
+
 struct ValvesNote {
     LogPosition complete_to = 0;
     std::vector<wire::HistoryRow> rows;
@@ -53,7 +58,15 @@ bool ValveMemory::lists_valves() const {
 
 Duration ValveMemory::age_by_date(Instant now, const wire::HistoryRow& row) const {
     const UtcTime date = row.kind == wire::RowKind::fail_safe ? row.at + row.uncertainty : row.at;
-    return std::clamp<Duration>(ports_.clock.utc(now) - date, 0us, std::chrono::years{20});
+    return std::clamp<Duration>(ports_.clock.utc(now) - date, 0us, unknown_age);
+}
+
+Duration ValveMemory::age_of(Instant now, const Kept& kept) const {
+    const Duration least = now - kept.happened;
+    if (kept.is_timed) return least;
+    const Duration by_date = ports_.clock.utc(now) - kept.row.at;
+    // Otherwise the clocks have been set back since.
+    return by_date + date_slack >= least ? std::max(least, age_by_date(now, kept.row)) : unknown_age;
 }
 
 void ValveMemory::add(const Arrival& arrival) {
@@ -91,8 +104,11 @@ bool ValveMemory::keep(Kept kept) {
     }
     if (std::ranges::any_of(actions, [&](const Kept& known) { return known.row.serial == kept.row.serial; }))
         return false;
-    const auto later =
-        std::ranges::find_if(actions, [&](const Kept& known) { return wire::supersedes(known.row, kept.row); });
+    const auto later = std::ranges::find_if(actions, [&](const Kept& known) {
+        // Whatever the dates are, a valve that has restarted reports no action of an earlier start.
+        const bool of_one_start = known.row.serial >> fail_safe_count_bits == kept.row.serial >> fail_safe_count_bits;
+        return (of_one_start || !kept.is_timed) && wire::supersedes(known.row, kept.row);
+    });
     actions.insert(later, std::move(kept));
     if (actions.size() > most_actions_recalled) actions.erase(actions.begin());
     return true;
@@ -101,7 +117,7 @@ bool ValveMemory::keep(Kept kept) {
 void ValveMemory::add_to(wire::FailSafes& known, Instant now, const Valve& valve) const {
     const auto add_row = [&](const Kept& kept) {
         known.rows.push_back(kept.row);
-        known.ages.push_back(std::max(now - kept.happened, kept.is_timed ? 0us : age_by_date(now, kept.row)));
+        known.ages.push_back(age_of(now, kept));
     };
     if (valve.receipt) add_row(*valve.receipt);
     std::ranges::for_each(valve.actions, add_row);

@@ -52,6 +52,7 @@ private:
     [[nodiscard]] bool is_valve(FlowId flow) const;
     [[nodiscard]] bool lists_valves() const;
     [[nodiscard]] Duration age_by_date(Instant now, const wire::HistoryRow& row) const;
+    [[nodiscard]] Duration age_of(Instant now, const Kept& kept) const;
     void add_rows(Instant now, const wire::Batch& batch, bool are_fresh);
     /// Returns true for an action that is new here, and for a receipt that may have ended a fail-safe.
     bool keep(Kept kept);

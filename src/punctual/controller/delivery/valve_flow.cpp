@@ -174,6 +174,12 @@ void ValveFlow::on_recalled(const wire::HistoryRow& row, Instant happened) {
     state_.on_recalled_receipt(row, happened);
 }
 
+void ValveFlow::on_action(const wire::HistoryRow& action) {
+    const Instant now = around().now;
+    const Duration age = around().time_of_day(now) - (action.at + action.uncertainty);
+    state_.on_action(now, action, now - std::clamp<Duration>(age, 0us, std::chrono::years{1}));
+}
+
 void ValveFlow::describe(FlowStatus& status) const {
     const Duration by_row = listed_watchdog_ > 0us ? listed_watchdog_ : default_watchdog(listed());
     state_.describe(status, around().now, spec().deadline, watchdog_.reported().value_or(by_row));

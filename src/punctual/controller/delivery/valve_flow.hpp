@@ -38,7 +38,7 @@ public:
     void on_fence(Serial next_serial) { charge_.on_serial(next_serial); }
     /// A gateway remembers this receipt, for a command of any controller, or this fail-safe action.
     void on_recalled(const wire::HistoryRow& row, Instant happened);
-    void on_action(const wire::HistoryRow& action) { state_.on_action(around().now, action); }
+    void on_action(const wire::HistoryRow& action);
     /// Call it before a closed valve is opened.
     void on_opening() { state_.on_open(); }
     /// The row's. Zero for the default.

@@ -13,6 +13,22 @@ constexpr std::size_t most_known = 32;
 // A gateway may remember an action and not the receipts that followed it, so the others get this long to tell of those.
 constexpr Duration all_recall_within = 200ms;
 
+/// A gateway that can't tell a row's age gives one of decades.
+bool is_timed(Instant happened, Instant now) { return happened > now - std::chrono::years{10}; }
+
+/// The row with a date by this clock, which is never stepped. An action's instant is the end of its interval.
+wire::HistoryRow by_own_clock(wire::HistoryRow row, Instant happened) {
+    row.at = UtcTime{happened.time_since_epoch()} - (row.kind == wire::RowKind::fail_safe ? row.uncertainty : 0us);
+    return row;
+}
+
+bool is_later(const wire::HistoryRow& action, Instant happened, const wire::HistoryRow& other, Instant others,
+              Instant now) {
+    if (is_timed(happened, now) != is_timed(others, now)) return is_timed(happened, now);
+    return is_timed(happened, now) ? wire::supersedes(by_own_clock(action, happened), by_own_clock(other, others))
+                                   : wire::supersedes(action, other);
+}
+
 FailSafe fail_safe_of(const wire::HistoryRow& action) {
     return {action.flow, action.at, action.uncertainty, action.payload};
 }
@@ -39,29 +55,36 @@ void ValveState::on_recalled_receipt(const wire::HistoryRow& receipt, Instant ob
     }
 }
 
-bool ValveState::learn(Instant now, const wire::HistoryRow& action, Instant happened) {
+bool ValveState::learn(Instant now, const Untold& news) {
+    const wire::HistoryRow& action = news.action;
+    if (action_ && action_->serial == action.serial && is_timed(news.happened, now))
+        action_happened_ = is_timed(action_happened_, now) ? std::min(action_happened_, news.happened) : news.happened;
     if (std::ranges::count(known_, action.serial, &Known::id) > 0) return false;
     if (known_.size() == most_known) {
         forgotten_to_ = known_.front().heard;
         known_.pop_front();
     }
     known_.push_back({action.serial, now});
-    const auto is_later = [&](const Untold& other) { return wire::supersedes(other.action, action); };
-    untold_.insert(std::ranges::find_if(untold_, is_later), {action, happened});
-    if (!action_ || wire::supersedes(action, *action_)) {
+    const auto follows = [&](const Untold& other) {
+        return is_later(other.action, other.happened, action, news.happened, now);
+    };
+    untold_.insert(std::ranges::find_if(untold_, follows), news);
+    if (!action_ || is_later(action, news.happened, *action_, action_happened_, now)) {
         action_ = action;
         action_heard_ = now;
+        action_happened_ = news.happened;
     }
     return true;
 }
 
-void ValveState::on_action(Instant now, const wire::HistoryRow& action) {
-    if (learn(now, action, never)) tell_at_ = now;
+void ValveState::on_action(Instant now, const wire::HistoryRow& action, Instant happened) {
+    if (learn(now, {action, happened, false})) tell_at_ = now;
 }
 
 void ValveState::on_recalled_action(Instant now, const wire::HistoryRow& action, Instant happened) {
-    const bool may_be_forgotten = happened <= forgotten_to_ && action_ && !wire::supersedes(action, *action_);
-    if (!may_be_forgotten && learn(now, action, happened)) tell_at_ = now + all_recall_within;
+    const bool may_be_forgotten = happened <= forgotten_to_ && action_ && action_->serial != action.serial &&
+                                  !is_later(action, happened, *action_, action_happened_, now);
+    if (!may_be_forgotten && learn(now, {action, happened})) tell_at_ = now + all_recall_within;
 }
 
 void ValveState::on_open() {
@@ -69,14 +92,19 @@ void ValveState::on_open() {
         untold_.push_back({*action_, Instant::min()});
 }
 
-const wire::HistoryRow* ValveState::in_force(Duration deadline) const {
-    // The first test needs no time of day, which may have been set back.
+const wire::HistoryRow* ValveState::in_force(Instant now, Duration deadline) const {
     if (!action_ || receipt_given_after_ > action_heard_) return nullptr;
-    return receipt_ && wire::comes_after(*receipt_, *action_, deadline) ? nullptr : &*action_;
+    if (!receipt_) return &*action_;
+    // The time of day may have been stepped between the two, so their dates are the last resort.
+    const bool has_ended =
+        obeyed_ && is_timed(*obeyed_, now) && is_timed(action_happened_, now)
+            ? wire::comes_after(by_own_clock(*receipt_, *obeyed_), by_own_clock(*action_, action_happened_), deadline)
+            : wire::comes_after(*receipt_, *action_, deadline);
+    return has_ended ? nullptr : &*action_;
 }
 
 void ValveState::describe(FlowStatus& status, Instant now, Duration deadline, Duration watchdog) const {
-    const wire::HistoryRow* action = in_force(deadline);
+    const wire::HistoryRow* action = in_force(now, deadline);
     status.fail_safe = action != nullptr ? std::optional(fail_safe_of(*action)) : std::nullopt;
     status.last_confirmed.reset();
     status.watchdog_ran_out.reset();
@@ -91,9 +119,9 @@ void ValveState::describe(FlowStatus& status, Instant now, Duration deadline, Du
 std::vector<FailSafe> ValveState::take_news(Lookout& lookout, Duration deadline, std::optional<Instant> opened) {
     std::vector<FailSafe> news;
     if (untold_.empty() || !lookout.passed(tell_at_)) return news;
-    const wire::HistoryRow* holding = in_force(deadline);
-    for (const auto& [action, happened] : std::exchange(untold_, {})) {
-        if (opened && (happened >= *opened || (holding != nullptr && holding->serial == action.serial)))
+    const wire::HistoryRow* holding = in_force(lookout.now(), deadline);
+    for (const auto& [action, happened, is_recalled] : std::exchange(untold_, {})) {
+        if (opened && (!is_recalled || happened >= *opened || (holding != nullptr && holding->serial == action.serial)))
             news.push_back(fail_safe_of(action));
     }
     return news;

@@ -18,7 +18,7 @@ public:
     /// A gateway remembers this receipt. The message may have waited, so `obeyed` may be too late.
     void on_recalled_receipt(const wire::HistoryRow& receipt, Instant obeyed);
     /// The action has just been stored. One that is known already is no news: a valve repeats its reports.
-    void on_action(Instant now, const wire::HistoryRow& action);
+    void on_action(Instant now, const wire::HistoryRow& action, Instant happened);
     /// A gateway remembers this action, which `happened` no later than that.
     void on_recalled_action(Instant now, const wire::HistoryRow& action, Instant happened);
     /// The application is told again of an action that still holds.
@@ -39,13 +39,14 @@ private:
     };
     struct Untold {
         wire::HistoryRow action;
-        Instant happened;  ///< Never for one that has just been stored.
+        Instant happened;
+        bool is_recalled = true;
     };
 
     /// Returns false if the action is known already.
-    bool learn(Instant now, const wire::HistoryRow& action, Instant happened);
+    bool learn(Instant now, const Untold& news);
     /// The last action, unless the valve has obeyed a command since.
-    [[nodiscard]] const wire::HistoryRow* in_force(Duration deadline) const;
+    [[nodiscard]] const wire::HistoryRow* in_force(Instant now, Duration deadline) const;
 
     std::deque<Known> known_;                ///< The last few actions.
     Instant forgotten_to_ = Instant::min();  ///< When the last one to have left `known_` was heard.
@@ -53,6 +54,7 @@ private:
     Instant tell_at_ = Instant::min();
     std::optional<wire::HistoryRow> action_;
     Instant action_heard_;
+    Instant action_happened_;
     std::optional<wire::HistoryRow> receipt_;
     std::optional<Instant> obeyed_;  ///< When the valve gave `receipt_`.
     bool is_recalled_ = false;       ///< `receipt_` has come only from gateways' memories.
