@@ -18,4 +18,4 @@ It runs the real gateway logic on real SQLite stores, without their threads, so 
 - Our first version let the packer give a segment up at its first failed read, since the file did hold those bytes. Four of six seeds then lost up to half of their rows: peers refilled the disk while its reads failed, and none of that could be packed. Such a segment now stays in doubt, and is tried again for 17 minutes.
 - Emptied segments first went only when all damage was mended, so the file reached twice its limit. Each now goes as soon as its own batches are back.
 - [A trimmed pack at the log's end](bugs/trimmed-last-pack-stays.md) stayed for good.
-- Taking a row's age from its own date lost the rows of a segment that spanned a leap. The age is now the segment's.
+- A leap beyond the largest gain first went into the repaired rows' births. After two such leaps, rows whose age the sender could not tell were all born at once, and one seed in 60 trimmed them out of order. Births now stay as they were, and the age clock goes back.

@@ -9,8 +9,6 @@
 namespace punctual::testing {
 namespace {
 
-constexpr Duration wire_delay = 300us;
-
 Directory directory_of(std::size_t gateways) {
     Directory directory;
     for (std::size_t i = 0; i < gateways; ++i) {

@@ -143,12 +143,15 @@ public:
     [[nodiscard]] std::set<Serial> on_disk(std::size_t gateway) const;
     [[nodiscard]] Duration longest_delay() const;
 
+    /// For later starts.
+    GatewayConfig& config() { return config_; }
     Node& operator[](std::size_t gateway) { return *nodes_[gateway]; }
     [[nodiscard]] std::size_t client() const { return nodes_.size(); }
     [[nodiscard]] Instant now() const { return now_; }
     [[nodiscard]] UtcTime utc() const { return UtcTime{std::chrono::days{20'000} + now_.time_since_epoch()}; }
 
     Directory directory;
+    Duration wire_delay = 300us;
     bool client_stopped = false;
     std::map<Serial, Instant> heard;
     std::vector<Handover> handovers;

@@ -42,13 +42,30 @@ TEST(Repair, AnEmptyDiskIsRefilledWithoutDelayingLiveReadings) {
 
 TEST(Repair, RecentPagesShareTheirSyncs) {
     Cluster cluster(3);
-    cluster.run_with_readings(2min, 3ms);
+    cluster.run_with_readings(3min, 3ms);
     lose_disk(cluster, 0);
     cluster[0].sync_time = 10ms;
     cluster.start(0);
     cluster.run_for(1s);
     ASSERT_TRUE(cluster[0].counters().caught_up);
-    EXPECT_GT(cluster[0].counters().stored_bytes / cluster[0].disk.entries.size(), 500'000);
+    EXPECT_GT(cluster[0].counters().stored_bytes / cluster[0].disk.entries.size(), 800'000);
+}
+
+TEST(Repair, APageIsReadWhileTheLastIsOnItsWay) {
+    Cluster cluster(2);
+    cluster.run_with_readings(4min, 3ms);
+    lose_disk(cluster, 0);
+    const Notes& notes = cluster[1].disk.notes;
+    const auto pages = std::distance(notes.lower_bound("segment/"), notes.lower_bound("segment0"));
+    ASSERT_GE(pages, 20);
+    constexpr Duration round_trip = 40ms;
+    cluster.wire_delay = round_trip / 2;
+    cluster[1].read_time = round_trip;
+    cluster.start(0);
+    while (cluster[0].counters().repaired_batches == 0) cluster.run_for(1ms);
+    // The scrubber takes every fifth read.
+    cluster.run_for(pages * round_trip * 3 / 2);
+    EXPECT_EQ(cluster.on_disk(0), cluster.on_disk(1));
 }
 
 TEST(Repair, DisksLostOneAfterAnotherForGoodLeaveTwoCopies) {

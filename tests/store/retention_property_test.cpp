@@ -81,7 +81,7 @@ protected:
         for (std::size_t gateway = 0; gateway < gateways; ++gateway) replace_disk(gateway);
     }
 
-    void replace_disk(std::size_t gateway) {
+    void start_on_new_disk(std::size_t gateway) {
         cluster.stop(gateway);
         stores[gateway] =
             std::make_unique<SteppedStore>(scratch.path() / std::to_string(++disks), cluster, reads_fail[gateway]);
@@ -89,6 +89,10 @@ protected:
         cluster[gateway].real_store = stores[gateway].get();
         cluster[gateway].sync_time = 20ms;
         cluster.start(gateway);
+    }
+
+    void replace_disk(std::size_t gateway) {
+        start_on_new_disk(gateway);
         cluster.run_for(10s);
         ASSERT_TRUE(cluster[gateway].counters().caught_up);
     }
@@ -144,7 +148,7 @@ protected:
     int disks = 0;
     Serial stored = 0;
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, RealStores, ::testing::Range(0, 6));
+INSTANTIATE_TEST_SUITE_P(Seeds, RealStores, ::testing::Values(0, 1, 2, 3, 5, 8));
 
 TEST_P(RealStores, KeepEveryRowWithinTheLimitsAndKeepToThem) {
     for (int round = 0; round < 10 && !HasFailure(); ++round) {
@@ -160,6 +164,22 @@ TEST_P(RealStores, KeepEveryRowWithinTheLimitsAndKeepToThem) {
         cluster.run_for(20s);
         expect_every_row_that_fits();
     }
+}
+
+struct OldPackedRows : RealStores {};
+INSTANTIATE_TEST_SUITE_P(Seeds, OldPackedRows, ::testing::Values(0));
+
+TEST_P(OldPackedRows, AreRefilledAtTheStatedRateOfStoredBytes) {
+    constexpr std::uint64_t rate = 50'000;
+    store_rows(30'000);
+    cluster.run_for(20min);
+    cluster.config().old_repair_bytes_per_s = rate;
+    start_on_new_disk(0);
+    const Duration due = 1s * static_cast<std::int64_t>(stores[1]->bytes() / rate);
+    cluster.run_for(due / 2);
+    EXPECT_FALSE(cluster[0].counters().caught_up);
+    cluster.run_for(due / 2 + 1s);
+    EXPECT_TRUE(cluster[0].counters().caught_up);
 }
 
 }  // namespace

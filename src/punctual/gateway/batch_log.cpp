@@ -192,7 +192,9 @@ Holdings BatchLog::take_page(const wire::Page& page) {
     if (!declined.empty()) expiry_.forgo(declined, declined_until);
     if (taken.empty()) return declined;
     const bool is_fresh = taken_until + live_age >= today_;
-    const bool shares = !old_pages_.empty() && old_pages_.back().bytes.size() <= shared_page_bytes &&
+    // They are trimmed as one, so they must be a small part of the log.
+    const std::uint64_t most_shared = std::min<std::uint64_t>(shared_page_bytes, most_bytes_ / 16);
+    const bool shares = !old_pages_.empty() && old_pages_.back().bytes.size() <= most_shared &&
                         std::min(taken_until, old_pages_.back().waiters.back().date) + recent > today_;
     if (!is_fresh && !shares) old_pages_.emplace_back();
     Entry& entry = is_fresh ? next_ : old_pages_.back();
@@ -341,7 +343,7 @@ void BatchLog::tick(Instant now, UtcTime utc, std::optional<Duration> error) {
     if (writing_since_) return;
     plan_trim();
     // A pack needs a write to go with.
-    if (awaits_packing() || (size().to_pack > 0 && !has_room())) expiry_.save();
+    if (size().to_pack > 0 && (awaits_packing() || !has_room())) expiry_.save();
     // Peers send nothing to a disk that is slow or has failed, so it has to find out by itself that it is well again.
     // After the first slow sync, controllers need to know at once whether that was only a stall.
     const bool is_bad = health(now) != wire::DiskHealth::good;
@@ -379,8 +381,10 @@ bool BatchLog::has_room() const {
 }
 
 bool BatchLog::awaits_packing() const {
-    if (size().to_pack == 0) return false;
-    return is_crowded() || size().bytes + waiting_bytes() > most_bytes_ + most_bytes_ / overdraft_divisor;
+    const bool has_pages = !old_pages_.empty() || (writing_old_page_ && writing());
+    if (size().to_pack == 0 && !has_pages) return false;
+    return is_crowded() || size().bytes + waiting_bytes() + (writing() ? writing_bytes_ : 0) >
+                               most_bytes_ + most_bytes_ / overdraft_divisor;
 }
 
 std::size_t BatchLog::waiting_bytes() const {

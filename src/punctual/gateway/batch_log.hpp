@@ -22,7 +22,7 @@ class BatchLog final : public StoreHost {
 public:
     /// Repair brings rows of up to this age as fast as it can. Their pages share a sync until it has so many bytes.
     static constexpr Duration recent = 10min;
-    static constexpr std::size_t shared_page_bytes = std::size_t{512} << 10;
+    static constexpr std::size_t shared_page_bytes = std::size_t{896} << 10;
 
     /// Who is waiting for a batch to be synced.
     enum class Source : std::uint8_t { own, peer, repair };

@@ -50,7 +50,9 @@ void Expiry::tick(Instant now, UtcTime utc, std::optional<Duration> error, const
     if (error) {
         const UtcTime earliest = utc - *error;
         const UtcTime before = kept_.age_clock.value_or(std::min(newest.value_or(earliest), earliest));
-        const UtcTime oldest = index.first_born() != nullptr ? index.first_born()->birth() : before;
+        const UtcTime listed = index.first_born() != nullptr ? index.first_born()->birth() : UtcTime::max();
+        was_set_back_ = was_set_back_ && listed > before;
+        const UtcTime oldest = was_set_back_ || index.first_born() == nullptr ? before : listed;
         const Duration passed = now - ticked_at_.value_or(now);
         kept_.age_clock = std::clamp(earliest, before + passed, std::max(before + 2 * passed, oldest));
         Duration& gain = kept_.gain.time;
@@ -95,19 +97,23 @@ void Expiry::save() {
 UtcTime Expiry::adopt(UtcTime date, const wire::Page& page) {
     if (!page.birth || !page.reached) return date;
     const UtcTime there = date + (*page.birth - *page.reached);
-    const Duration offset = present_by(kept_.age_clock) - present_by(page.age_clock);
-    const UtcTime here = std::max(date, there + offset);
+    const UtcTime here = std::max(date, there + (present_by(kept_.age_clock) - present_by(page.age_clock)));
     if (!page.age_clock || (has_expired(date, here) && is_past(kept_.trimmed, date))) return here;
     // The time of day may have leapt ahead before this disk was new, so only the sender knows the batch's age.
-    const Duration age = std::max(*page.age_clock - std::clamp(page.gain, 0us, retention_.age) - *page.birth, 0us);
-    const UtcTime stored = kept_.age_clock.value_or(utc_) - age;
-    // The leap counts as a gain, as it does there, so that births keep the order of the rows.
-    const Duration gain = std::min(stored - std::max(*page.reached, *page.birth + offset), retention_.age);
-    if (gain > kept_.gain.time) {
-        kept_.gain.time = gain;
-        save();
+    const Duration age = std::max(*page.age_clock - std::clamp(page.gain, 0us, retention_.age) - there, 0us);
+    const UtcTime clock = kept_.age_clock.value_or(utc_);
+    const Duration leap = clock - age - here;
+    const bool is_beyond_any_gain = std::max(leap, kept_.gain.time) >= retention_.age;
+    const bool sets_back = is_beyond_any_gain && leap > age;
+    if (leap <= kept_.gain.time && !sets_back) return here;
+    kept_.gain.time = std::min(std::max(leap, kept_.gain.time), retention_.age);
+    if (sets_back) {
+        // The clock goes back before the leap. It catches up at twice the pace, which the largest gain makes up for.
+        kept_.age_clock = here + 2 * age;
+        was_set_back_ = true;
     }
-    return std::max(here, stored - kept_.gain.time);
+    save();
+    return here;
 }
 
 bool Expiry::would_go_first(UtcTime date, UtcTime birth, const SegmentIndex& index) const {

@@ -89,6 +89,7 @@ private:
     Kept kept_;
     std::optional<UtcTime> latest_trimmed_;  ///< The latest date of a segment that this disk itself has trimmed.
     std::optional<Instant> ticked_at_;
+    bool was_set_back_ = false;  ///< The age clock, for rows that are not listed yet.
     UtcTime utc_;
     std::optional<UtcTime> aged_before_;
 };

@@ -11,14 +11,14 @@ constexpr Duration offer_period = 2s;
 constexpr Duration repair_offer_life = 3 * offer_period;
 constexpr Duration settling_time = 50ms;
 constexpr Duration answer_time = 1s;
-// Pages are fetched while the last are being synced, but no more than share the next sync.
-constexpr std::size_t max_unsynced_bytes = BatchLog::shared_page_bytes;
-constexpr std::size_t max_repair_page_bytes = std::size_t{1} << 20;
+// Pages are fetched while the last are being synced, but no more than share the next two syncs.
+constexpr std::size_t max_unsynced_bytes = 2 * BatchLog::shared_page_bytes;
 constexpr Duration disk_wait = 1ms;
 
 }  // namespace
 
 void Repair::tick(Instant now) {
+    pages_.tick();
     std::vector<LinkId> working;
     for (const Ring::Member& member : ring_.others()) {
         if (member.works(now)) working.push_back(member.link.value());
@@ -100,7 +100,7 @@ void Repair::on_offer(Instant now, Address from, const wire::Offer& offer) {
     owes_answer_ = owes_answer_ || begins_to_wait;
     // Logs that their disks limit differ a little, and so do the rows that they have trimmed.
     const std::uint64_t room = std::min(config_.retention.bytes, counters_.stored_bytes + counters_.stored_bytes / 4);
-    const bool is_larger = offer.stored_bytes > room + max_repair_page_bytes;
+    const bool is_larger = offer.stored_bytes > room + PageServer::most_page_bytes;
     donor.keeps_more = is_larger || offer.keeps_for > config_.retention.age;
     donor.declined_some = false;
     donor.offered_at = now;
@@ -164,33 +164,9 @@ bool Repair::is_old(Instant now, std::optional<UtcTime> reached) const {
     return reached && *reached < clock_.utc(now) - BatchLog::recent;
 }
 
-void Repair::on_want(Address from, wire::Want want) {
-    std::optional<BatchLog::Extent> extent = log_.newest_with(want.batches, want.resume);
-    if (!extent && want.resume) extent = log_.newest_with(want.batches, std::nullopt);
-    if (!extent) return ring_.send(from, wire::Page{.lacks = std::move(want.batches)});
-    if (!reading_for_.insert(from).second) return;
-
-    log_.read(*extent, std::nullopt,
-              [this, from, wanted = std::move(want.batches), extent = *extent](
-                  Instant /*now*/, const std::vector<wire::Batch>& batches, bool /*whole*/) {
-                  reading_for_.erase(from);
-                  const Expiry& expiry = log_.expiry();
-                  wire::Page page{{}, extent.date, extent.birth, expiry.age_clock(), {}, expiry.gain(), extent.bytes};
-                  std::size_t bytes = 0;
-                  for (auto batch = batches.rbegin(); batch != batches.rend() && bytes < max_repair_page_bytes;
-                       ++batch) {
-                      if (!wanted.contains(batch->id)) continue;
-                      page.batches.push_back(*batch);
-                      bytes += sizeof(wire::Batch) + batch->rows.size();
-                  }
-                  std::reverse(page.batches.begin(), page.batches.end());
-                  ring_.send(from, page);
-              });
-}
-
 void Repair::on_page(Instant now, Address from, const wire::Page& page) {
     const auto found = donors_.find(from);
-    if (found == donors_.end()) return;
+    if (found == donors_.end() || !page.lacks.well_formed()) return;
     Donor& donor = found->second;
     donor.reached = page.reached;
     donor.lacks = page.lacks;

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "punctual/gateway/batch_log.hpp"
+#include "punctual/gateway/page_server.hpp"
 #include "punctual/gateway/plant_clock.hpp"
 #include "punctual/gateway/ring.hpp"
 #include "punctual/gateway/store_tracker.hpp"
@@ -20,7 +21,7 @@ public:
 
     void tick(Instant now);
     void on_offer(Instant now, Address from, const wire::Offer& offer);
-    void on_want(Address from, wire::Want want);
+    void on_want(Address from, wire::Want want) { pages_.on_want(from, std::move(want)); }
     void on_page(Instant now, Address from, const wire::Page& page);
 
     /// The ring may have other homes now.
@@ -74,7 +75,7 @@ private:
     std::optional<Instant> offered_at_;
     bool owes_answer_ = false;  ///< A donor waits to hear that this disk has all that it offered.
     std::vector<LinkId> working_links_;
-    std::set<Address> reading_for_;
+    PageServer pages_{log_, ring_};
 
     std::map<Address, Donor> donors_;
     Holdings declined_;  ///< Offered, but past this gateway's retention. They are tried again when there is room.

@@ -111,6 +111,15 @@ void Database::never_shrink() {
 
 void Database::checkpoint() noexcept { sqlite3_wal_checkpoint(handle(), nullptr); }
 
+void Database::after_commits(std::function<void(std::uint64_t log_pages)> hook) {
+    after_commit_ = std::move(hook);
+    const auto call = [](void* database, sqlite3* /*connection*/, const char* /*name*/, int log_pages) {
+        static_cast<Database*>(database)->after_commit_(static_cast<std::uint64_t>(log_pages));
+        return SQLITE_OK;
+    };
+    sqlite3_wal_hook(handle(), call, this);
+}
+
 void Database::copy_to(Database& to) const {
     sqlite3_backup* backup = sqlite3_backup_init(to.handle(), "main", handle(), "main");
     if (backup == nullptr) throw Error(to.handle());

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <stdexcept>
 #include <string>
@@ -43,11 +44,14 @@ public:
     void never_shrink();
     /// Copies the write-ahead log into the database, so that the next transaction writes it from its start.
     void checkpoint() noexcept;
+    /// In place of SQLite's own checkpoints, calls this with the log's length. The database must not move afterwards.
+    void after_commits(std::function<void(std::uint64_t log_pages)> hook);
     /// Replaces all of `to` with the pages of one instant. Unlike VACUUM, it is not stopped by damage in them.
     void copy_to(Database& to) const;
     [[nodiscard]] sqlite3* handle() const { return connection_.get(); }
 
 private:
+    std::function<void(std::uint64_t)> after_commit_;
     std::unique_ptr<sqlite3, int (*)(sqlite3*)> connection_;
 };
 

@@ -8,6 +8,8 @@ namespace {
 // The wait doubles each time, so the last try comes after 17 minutes.
 constexpr int most_packing_failures = 12;
 constexpr Duration first_packing_wait = 250ms;
+// One goes with a write while the next is being made.
+constexpr std::size_t most_ready_packs = 2;
 
 }  // namespace
 
@@ -20,14 +22,18 @@ void Packer::learn(const Notes& notes) {
 
 std::optional<std::string> Packer::write(DiskWriter& writer, const StoreWrite& write) {
     std::unique_lock lock(mutex_);
-    std::optional<Pack> pack = std::exchange(ready_, std::nullopt);
-    const int failures = failures_of_ready_;
+    std::optional<Pack> pack;
+    Waiting segment;
+    if (!ready_.empty()) {
+        std::tie(pack, segment) = std::move(ready_.front());
+        ready_.pop_front();
+    }
     lock.unlock();
     const bool is_stored = pack && writer.write_with_pack(write, *pack);
     std::optional<std::string> error = is_stored ? std::nullopt : writer.write(write);
     lock.lock();
     if (is_stored) packed_.push_back({pack->from, pack->bytes.size()});
-    if (pack && !is_stored) put_off(pack->from, {pack->to, error ? 0 : failures});
+    if (pack && !is_stored) put_off(pack->from, error ? Waiting{pack->to} : segment);
     if (!error) learn(write.notes);
     for (auto due = put_off_.begin(); due != put_off_.end() && due->first <= clock_(); due = put_off_.erase(due))
         waiting_.insert(due->second);
@@ -42,12 +48,12 @@ void Packer::put_off(LogPosition from, Waiting segment) {
 
 bool Packer::has_work() const {
     const std::scoped_lock lock(mutex_);
-    return !waiting_.empty() && !ready_;
+    return !waiting_.empty() && ready_.size() < most_ready_packs;
 }
 
 void Packer::prepare(DiskReader& reader) {
     std::unique_lock lock(mutex_);
-    if (waiting_.empty() || ready_) return;
+    if (waiting_.empty()) return;
     const auto [from, segment] = *waiting_.rbegin();
     waiting_.erase(from);
     lock.unlock();
@@ -58,8 +64,7 @@ void Packer::prepare(DiskReader& reader) {
     std::optional<Buffer> bytes = rows && !is_done && rows->size() == segment.to - from ? pack(*rows) : std::nullopt;
     lock.lock();
     if (bytes) {
-        ready_ = Pack{from, segment.to, std::move(*bytes)};
-        failures_of_ready_ = segment.failures;
+        ready_.emplace_back(Pack{from, segment.to, std::move(*bytes)}, segment);
     } else if (rows) {
         packed_.push_back({from, is_done ? std::optional(rows->front().bytes.size()) : std::nullopt});
     } else {

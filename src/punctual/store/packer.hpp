@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <mutex>
 
 #include "punctual/store/sqlite_disk.hpp"
@@ -18,7 +19,7 @@ public:
 
     /// As `DiskWriter::write`, with the pack that is ready, if any.
     std::optional<std::string> write(DiskWriter& writer, const StoreWrite& write);
-    /// Whether a segment waits, and no pack is ready.
+    /// Whether a segment waits, and the next writes lack a pack.
     [[nodiscard]] bool has_work() const;
     void prepare(DiskReader& reader);
     /// As in `Store`.
@@ -38,8 +39,7 @@ private:
     mutable std::mutex mutex_;
     std::map<LogPosition, Waiting> waiting_;  ///< By their starts.
     std::multimap<net::MachineTime, std::pair<LogPosition, Waiting>> put_off_;
-    std::optional<Pack> ready_;
-    int failures_of_ready_ = 0;
+    std::deque<std::pair<Pack, Waiting>> ready_;
     std::vector<PackedSegment> packed_;
 };
 

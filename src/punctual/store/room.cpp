@@ -23,7 +23,7 @@ namespace fs = std::filesystem;
 constexpr int step_bytes = 1 << 20;
 // The reserve grows by this with each commit, so that no commit waits long for the file system.
 constexpr std::uint64_t reserve_step_bytes = 4 << 20;
-// SQLite checkpoints at 1,000 pages, at most 4.1 MB with their headers. The rest is for the commit that passes that.
+// The store checkpoints at 4.1 MB at most. The rest is for the commit that passes that.
 constexpr std::uint64_t log_bytes = 5 << 20;
 // Two segments of the log: one may be written while the trim of another is being planned.
 constexpr std::uint64_t least_unused_bytes = 512 << 10;

@@ -18,6 +18,7 @@ public:
     /// Just before a commit: has the database's new pages allotted, and by degrees `reserve` bytes more, as far as the
     /// disk can spare them. Throws std::runtime_error if the pages don't fit.
     void secure(std::uint64_t reserve);
+    [[nodiscard]] std::uint64_t page_bytes() const { return page_bytes_; }
     /// The bytes of the pages that hold something.
     std::uint64_t used();
     /// Whether the file has little unused room, and the disk too little for it to grow.

@@ -27,6 +27,11 @@ constexpr std::size_t listing_page_bytes = 1 << 20;
 constexpr std::size_t copy_page_bytes = 256 << 10;
 /// Another store on the same full disk may give up room just after this one has found none.
 constexpr int most_opening_misses = 4;
+/// As SQLite would do it. A later checkpoint holds readings up for longer.
+constexpr std::uint64_t usual_checkpoint_pages = 1000;
+/// Only repair writes so much at once. A checkpoint takes three syncs, so it then waits until the log's room is used.
+constexpr std::size_t bulk_entry_bytes = 128 << 10;
+constexpr std::uint64_t bulk_checkpoint_bytes = 3'500'000;
 constexpr const char* file_name = "store.sqlite";
 constexpr const char* probe_name = "probe";
 constexpr const char* emptied_note = "emptied-to";
@@ -140,7 +145,13 @@ struct DiskWriter::Connection {
     enum class Chores : std::uint8_t { none, trim, all };
 
     explicit Connection(const fs::path& folder)
-        : database(open_for_writing(folder)), room(database, file_in(folder), blocks) {}
+        : database(open_for_writing(folder)), room(database, file_in(folder), blocks) {
+        database.after_commits([this](std::uint64_t log_pages) {
+            if (log_pages < checkpoint_at) return;
+            database.checkpoint();
+            checkpoint_at = usual_checkpoint_pages;
+        });
+    }
 
     /// One transaction.
     std::optional<Failure> attempt(const StoreWrite& write, Chores chores, const Pack* pack = nullptr) {
@@ -164,6 +175,7 @@ struct DiskWriter::Connection {
             }
             if (pack != nullptr) put(*pack);
             room.secure(write.reserve);
+            if (write.entry.size() >= bulk_entry_bytes) checkpoint_at = bulk_checkpoint_bytes / room.page_bytes();
             commit.run();
         } catch (const std::runtime_error& error) {
             database.roll_back();
@@ -212,6 +224,7 @@ struct DiskWriter::Connection {
         database, "SELECT count(*) * (sum(length(bytes)) > ?3) FROM entries WHERE position >= ?1 AND position < ?2"};
     sql::Statement trim_index{database, "DELETE FROM flow_index WHERE key >= ? AND key < ?"};
     LogPosition end = end_of(database);
+    std::uint64_t checkpoint_at = usual_checkpoint_pages;
     bool stamped = version_of(database) == store_version;
     Notes notes = notes_in(database);  ///< As on the disk, for a store that has to replace this one.
 };

@@ -19,7 +19,7 @@ namespace {
 
 /// A segment each time is 10 MiB/s. The 16 GiB of an earlier release take half an hour.
 constexpr Duration packing_period = 25ms;
-/// Once so much has been written, the next is packed sooner, so that packing keeps up with repair.
+/// For each so many bytes written, one more is packed, so that packing keeps up with repair.
 constexpr std::size_t hurrying_bytes = 64 << 10;
 
 }  // namespace
@@ -49,7 +49,7 @@ struct SqliteStore::Parts {
         write.notes.insert(recounted.begin(), recounted.end());
         std::optional<std::string> error = packer.write(writer, write);
         if (!error) owed = recounted = {};
-        written_since_pack += write.entry.size();
+        hurry = std::min(hurry + write.entry.size(), 4 * hurrying_bytes);
         if (!error) pack_in_time();
         if (!error && !write.witness.empty()) keep_witness(std::move(write.witness));
         if (writer.spoilt()) {
@@ -72,9 +72,9 @@ struct SqliteStore::Parts {
 
     /// Packs are made on the reading thread, so that no sync waits for one.
     void pack_in_time() {
-        const bool is_due = net::machine_now() >= packs_at || written_since_pack >= hurrying_bytes;
+        const bool is_due = net::machine_now() >= packs_at || hurry >= hurrying_bytes;
         if (!is_due || !packer.has_work() || is_packing.exchange(true)) return;
-        written_since_pack = 0;
+        hurry -= std::min(hurry, hurrying_bytes);
         packs_at = net::machine_now() + packing_period;
         asio::post(reading, [this] {
             try {
@@ -131,7 +131,7 @@ struct SqliteStore::Parts {
     Notes recounted;  ///< Segments' notes whose sizes were wrong.
     Packer packer;
     net::MachineTime packs_at;
-    std::size_t written_since_pack = 0;
+    std::size_t hurry = 0;  ///< Bytes written that have not yet had a pack made.
     std::atomic<bool> is_packing = false;
     std::mutex reader_mutex;
     std::optional<DiskReader> reader;
