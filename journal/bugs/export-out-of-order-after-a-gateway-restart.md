@@ -2,7 +2,7 @@
 
 Found by a tester, a model, on real processes.
 
-**How it showed.** 2,072 of 10,185 readings stood behind later ones. With no fault, commands stood up to 60 ms off.
+**How it showed.** 2,072 of 10,185 readings stood behind later ones. With no fault, commands stood up to 60 ms off. Readings that were over 3 s on their way did the same as those of a restart.
 
 **Cause.** A row of a gateway's first 5 s may have a copy at a distant date. Its whole batch was put aside until the scan had passed it, and came out as late rows. A command was placed by its receipt's time.
 

@@ -51,6 +51,40 @@ TEST_F(FeedTest, ABatchThatWasGivenInPartIsFinishedThoughTheFollowerResumesTwice
     EXPECT_THAT(followed, ElementsAre(1, 10, 6));
 }
 
+TEST_F(FeedTest, AnExportWaitsForASlowDiskOnlyIfTheOthersMayLackRows) {
+    for (Serial serial = 0; serial < 9; ++serial) store({serial % 3, (serial + 1) % 3}, serial, {10 * serial});
+    run_for(100s);
+    gateways[2].search_time = 1500ms;
+    const auto time_of_export = [this] {
+        const Instant began = now;
+        std::size_t rows = 0;
+        bool has_ended = false;
+        seat.controller.scan_history({}, [&](const HistoryPage& page) {
+            EXPECT_EQ(page.incomplete, "");
+            rows += page.rows.size();
+            has_ended = page.is_last;
+        });
+        while (!has_ended) run_for(1ms);
+        EXPECT_EQ(rows, 9);
+        return now - began;
+    };
+    EXPECT_LT(time_of_export(), 500ms);
+    gateways[0].running = false;
+    run_for(3s);
+    EXPECT_GT(time_of_export(), 1500ms);
+}
+
+TEST_F(FeedTest, ALateCopyIsNotGivenThoughTheFirstIsOutOfReach) {
+    store({0}, 0, {1});
+    follow_anew();
+    run_for(4500ms);
+    ASSERT_THAT(followed, ElementsAre(1));
+    gateways[0].running = false;
+    store({1, 2}, 1, {1});
+    run_for(10s);
+    EXPECT_THAT(followed, ElementsAre(1));
+}
+
 TEST_F(FeedTest, TheCursorMovesWhileNoRowComes) {
     follow_anew();
     run_for(150s);

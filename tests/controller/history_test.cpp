@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/bench.hpp"
+#include "punctual/controller/history/flow_changes.hpp"
 #include "punctual/controller/history/note_writer.hpp"
 #include "punctual/wire/history_rows.hpp"
 
@@ -306,8 +307,25 @@ TEST_F(HistoryTest, AStandbyWritesTheMarksOfItsDeadPrimaryBesideAControllerOfOth
     run_for(3s);
     const History changes = ask({.flow = level, .kind = RowKind::status});
     ASSERT_FALSE(changes.rows.empty());
-    EXPECT_EQ(std::ranges::count(changes.rows, number(FlowState::admitted), &HistoryRow::code), 1);
+    EXPECT_EQ(std::ranges::count(changes.rows, number(FlowState::admitted), &HistoryRow::code), 2) << "one by each";
     EXPECT_EQ(changes.rows.back().code, number(FlowState::degraded));
+}
+
+TEST_F(HistoryTest, TheLateMarkOfAReturningPrimaryDoesNotCoverTheTimeOfAStandbyThatHasGoneSince) {
+    Seat& primary = add({level}, {.name = "B", .time_of_day = UtcTime{1000h}});
+    Seat& standby = add({level}, {.name = "C", .role = ControllerRole::standby, .time_of_day = UtcTime{1000h}});
+    admit(primary, level);
+    repeat(4, 1s, [&](int) { sample(level); });
+    primary.running = false;
+    repeat(4, 1s, [&](int) { sample(level); });
+    const UtcTime stood_in{now.time_since_epoch()};
+    repeat(10, 1s, [&](int) { sample(level); });
+    kill(standby);
+    primary.running = true;
+    repeat(4, 1s, [&](int) { sample(level); });
+    std::vector<HistoryRow> rows = ask({.flow = level, .kind = RowKind::status}).rows;
+    std::erase_if(rows, [&](const HistoryRow& row) { return row.at > stood_in; });
+    EXPECT_EQ(rows.back().code, number(FlowState::admitted));
 }
 
 /// Two controllers have the sensor, and only the standby loses its readings.
@@ -356,6 +374,25 @@ TEST_F(DifferingStandby, AndAnotherDoNotAnswerEachOther) {
     EXPECT_EQ(rows(FlowState::admitted), admissions);
 }
 
+TEST_F(DifferingStandby, ThatStartedLateWritesItsOldMarkOnceThePrimaryHasGone) {
+    Seat& primary = add({level}, {.name = "B", .time_of_day = UtcTime{1000h}});
+    readings(10);
+    // It waits for a valve, which another controller has, and so writes nothing.
+    Seat& standby = add({level, valve}, {.name = "C", .role = ControllerRole::standby, .time_of_day = UtcTime{1000h}});
+    readings(10);
+    loser = &standby;
+    readings(10);
+    ASSERT_EQ(primary.state(level), FlowState::admitted);
+    ASSERT_EQ(standby.state(level), FlowState::degraded);
+    kill(primary);
+    readings(1);
+    const UtcTime soon_after{now.time_since_epoch()};
+    const History marks = by_a_standby(ask({.flow = level, .kind = RowKind::status}));
+    ASSERT_FALSE(marks.rows.empty());
+    EXPECT_EQ(marks.rows.front().code, number(FlowState::degraded));
+    EXPECT_LT(marks.rows.front().at, soon_after);
+}
+
 TEST_F(DifferingStandby, WritesItsMarkBesideAnUnrelatedKeeperOfTheFlow) {
     ASSERT_NO_FATAL_FAILURE(mark_beside(ControllerRole::primary));
     const History changes = ask({.flow = level, .kind = RowKind::status});
@@ -363,6 +400,40 @@ TEST_F(DifferingStandby, WritesItsMarkBesideAnUnrelatedKeeperOfTheFlow) {
     ASSERT_FALSE(own.rows.empty());
     EXPECT_EQ(own.rows.front().code, number(FlowState::degraded));
     EXPECT_EQ(changes.rows.size() - own.rows.size(), 1) << "the other has only admitted it";
+}
+
+TEST_F(HistoryTest, TheMarkOfAKeeperWithoutValvesDoesNotStandAgainstTheControllerInCharge) {
+    Seat& bystander = add({level}, {.name = "B", .time_of_day = UtcTime{1000h}});
+    seat.controller.open(level);
+    admit(seat, valve);
+    const auto run_loop = [&](bool bystander_hears) {
+        repeat(40, 1s, [&](int second) {
+            command(seat);
+            if (!bystander_hears) bystander.deaf_to = {LinkId{0}, LinkId{1}, LinkId{2}};
+            second % 4 == 0 ? sample(level) : prove(level);
+            after(20ms, [&] { bystander.deaf_to.clear(); });
+        });
+    };
+    run_loop(true);
+    run_loop(false);
+    ASSERT_EQ(bystander.state(level), FlowState::degraded);
+    ASSERT_EQ(seat.state(level), FlowState::admitted);
+    EXPECT_EQ(ask({.flow = level, .kind = RowKind::status, .to = UtcTime{now.time_since_epoch()}}).rows.back().code,
+              number(FlowState::admitted));
+}
+
+TEST(Admissions, AMarkOverrulesTheGatewayOnlyWhileEveryReaderSeesIt) {
+    control::Admissions admissions;
+    admissions.add({.kind = RowKind::status, .at = UtcTime{10s}, .code = number(FlowState::degraded)});
+    const auto quality = [&](Duration at, std::uint8_t code) {
+        HistoryRow reading{.at = UtcTime{at}, .code = code};
+        admissions.mark(reading);
+        return FlowState{reading.code};
+    };
+    EXPECT_EQ(quality(24s, wire::heard_admitted), FlowState::degraded);
+    EXPECT_EQ(quality(26s, wire::heard_admitted), FlowState::admitted);
+    EXPECT_EQ(quality(26s, wire::heard_admitted | wire::heard_unadmitted), FlowState::degraded);
+    EXPECT_EQ(quality(26s, 0), FlowState::degraded) << "an earlier release stored it";
 }
 
 /// A bridge has every sensor open. It sees the same readings as any other controller.

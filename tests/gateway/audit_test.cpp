@@ -176,6 +176,32 @@ TEST(Permits, AClientThatIsLimitedToOneFlowGetsAndChangesNothingOfTheOthers) {
     EXPECT_THAT(cluster.ask(0, by_the_side).rows, IsEmpty());
 }
 
+TEST(Permits, AClientMayCloseAFlowThatHasJustLeftItsLoopAndNothingMore) {
+    Room room({.may_command = true, .only = {"L1"}});
+    Cluster& cluster = room.cluster;
+    const auto move_to = [&](const std::string& loop) {
+        cluster.directory.flows.front().loop = loop;
+        const std::uint64_t made_from = cluster.directory.version++;
+        room.as_primary(0, wire::DirectoryUpdate{cluster.directory, made_from});
+        room.run_for(1s);
+        ASSERT_EQ(cluster[0].mesh_directory.flows.front().loop, loop);
+    };
+    move_to("L1");
+    cluster.send(0, wire::Grants{{{sensor, FlowState::admitted}}});
+    move_to("L2");
+    ASSERT_EQ(cluster[0].grants.at(sensor).state, FlowState::admitted);
+    cluster.send(0, wire::Grants{{{sensor, FlowState::closed}}});
+    cluster.send(0, wire::Notes{1, {{sensor, wire::RowKind::status, 1}}});
+    room.run_for(6s);
+    EXPECT_EQ(room.stored(wire::RowKind::status).size(), 1);
+
+    cluster.send(0, wire::Grants{{{sensor, FlowState::admitted}}});
+    cluster.send(0, wire::Notes{2, {{sensor, wire::RowKind::status, 2}}});
+    room.run_for(1s);
+    EXPECT_EQ(cluster[0].grants.at(sensor).state, FlowState::closed);
+    EXPECT_EQ(room.stored(wire::RowKind::status).size(), 1);
+}
+
 TEST(Permits, AClientIsTurnedAwayAtItsEndThoughItIsConnected) {
     Room room({.may_command = true, .until = UtcTime{std::chrono::days{20'000} + 3s}});
     EXPECT_TRUE(room.obeys(1));

@@ -4,8 +4,6 @@
 
 #include "stories/story.hpp"
 #include "support/first_seed.hpp"
-#include "support/known_issue.hpp"
-#include "support/seed_gates.hpp"
 
 namespace punctual {
 namespace {
@@ -109,9 +107,22 @@ private:
     std::optional<HistoryCursor> cursor_;
 };
 
+/// An export is in order of time, and its rows have the quality, outcome and issuer that a query gives.
+void check_export(std::vector<HistoryRow> exported, std::vector<HistoryRow> asked, UtcTime until) {
+    for (auto* rows : {&exported, &asked}) std::erase_if(*rows, [&](const HistoryRow& row) { return row.at > until; });
+    EXPECT_TRUE(std::ranges::is_sorted(exported, {}, &HistoryRow::at));
+    decltype(codes_of(asked)) differing;
+    std::ranges::set_symmetric_difference(codes_of(exported), codes_of(asked),
+                                          std::inserter(differing, differing.end()));
+    EXPECT_THAT(differing, IsEmpty());
+}
+
 /// Two historians follow the run, and die every few seconds. Then theirs and an export's rows are held against each
 /// flow's. Returns how many rows the flows had, unless history says that it may be incomplete.
 std::optional<std::size_t> check_scans(sim::Simulation& simulation, bool keeps_all_disks) {
+    const bool keeps_its_clocks = std::ranges::none_of(simulation.scenario().events, [](const Event& event) {
+        return std::holds_alternative<event::ClockStep>(event.what);
+    });
     Historian of_messages(simulation, "messages");
     Historian of_status(simulation, "status");
     Random random(simulation.scenario().seed);
@@ -148,6 +159,7 @@ std::optional<std::size_t> check_scans(sim::Simulation& simulation, bool keeps_a
         rows += right.size();
         EXPECT_THAT(without(right, names_of(exported.rows)), IsEmpty()) << "the export lacks these";
         EXPECT_THAT(without(names_of(exported.rows), right), IsEmpty()) << "the export has these too";
+        if (keeps_its_clocks) check_export(exported.rows, each.rows, last);
         if (wanted.kind == RowKind::arrival) continue;
 
         const RowNames followed = names_of((wanted.kind ? of_status : of_messages).followed);
@@ -193,7 +205,7 @@ TEST_F(ScannedHistory, HasACommandOnceIfTheClocksStepBeforeItsOutcomeIsKnown) {
 }
 
 // At the step back, a receipt goes out in place of a command whose row is not judged yet.
-TEST_F(ScannedHistory, KnownIssueACommandComesTwiceIfTheFollowerDiesAsTheClocksReturn) {
+TEST_F(ScannedHistory, HasACommandOnceThoughTheFollowerDiesAsTheClocksReturn) {
     two_gateways();
     gateway(0, 0);
     flow(1, 0, {.direction = Direction::down, .period = 30ms, .deadline = 250ms, .q = 0.95});
@@ -206,8 +218,7 @@ TEST_F(ScannedHistory, KnownIssueACommandComesTwiceIfTheFollowerDiesAsTheClocksR
     std::set<Serial> serials;
     for (const HistoryRow& row : follower.followed) serials.insert(row.serial);
     EXPECT_GT(serials.size(), 1'000);
-    expect_on_some_seeds(static_cast<double>(follower.followed.size() - serials.size()), {.seeds = 1, .most_wrong = 1},
-                         {.right = 0, .at_worst = testing::Le(10)});
+    EXPECT_EQ(follower.followed.size(), serials.size());
 }
 
 TEST_F(ScannedHistory, GivesRowsOfTheAskedTimeInOrderAndAsEachFlowHasThem) {
@@ -280,8 +291,7 @@ TEST_F(ScannedHistory, SaysSoWhenTwoGatewaysAreOff) {
     EXPECT_THAT(reader.export_all({}).incomplete, testing::HasSubstr("answer"));
 }
 
-// The other two have every row, but an export keeps pace with the slowest gateway that still pulses.
-TEST_F(ScannedHistory, KnownIssueAnExportWaitsForAGatewayThatKeepsStalling) {
+TEST_F(ScannedHistory, AnExportDoesNotWaitForAGatewayThatKeepsStalling) {
     grid(3);
     for (Duration at = 130s; at < 170s; at += 1020ms) happens(at, 1s, event::Pause{{2}});
     sim::Simulation& simulation = begin(180s);
@@ -297,7 +307,7 @@ TEST_F(ScannedHistory, KnownIssueAnExportWaitsForAGatewayThatKeepsStalling) {
     const auto [rows_in_stalls, stalled_s] = export_at(130'100ms);
     EXPECT_EQ(rows_in_stalls, rows);
     EXPECT_LT(calm_s, 0.4);
-    expect_known_issue(stalled_s, {.right = testing::Le(0.4), .at_worst = testing::Le(15)});
+    EXPECT_LE(stalled_s, 0.4);
 }
 
 /// The valve hears nothing from 30 to 60 s, so it fails safe, and reports that again and again.

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "stories/story.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual {
 namespace {
@@ -107,6 +108,34 @@ TEST_F(SilentController, LeavesNoMarkOnASensorThatItsStandbyHas) {
     end();
 }
 
+TEST_F(SilentController, ThatAloneHadLostAGatewayDoesNotLeaveItLostInHistory) {
+    trial.standby = true;
+    kill_controller(30s, 5s);
+    trial.mishaps.push_back({Mishap::Kind::standby_apart, 40s, 30s, 0, {2}});
+    trial.mishaps.push_back({Mishap::Kind::standby_off, 45s, 30s});
+    begin(80s);
+    run_until(55s);
+    using enum GatewayState;
+    EXPECT_THAT(states_of(2), ElementsAre(working, lost, working));
+    EXPECT_THAT(states_of(1), ElementsAre(working));
+}
+
+// Readings are matched to changes of status by their dates alone.
+TEST_F(SilentController, KnownIssueAMarkAlsoCoversEarlierReadingsOfItsDatesOnceTheClocksAreSetBack) {
+    happens(50s, 100s, event::ClockStep{{0, 1, 2}, -20s});
+    happens(53s, 6s, event::Obstruct{{device_of(sensor)}, 120});
+    begin(80s);
+    run_until(48s);
+    const std::vector<HistoryRow> before = history({.flow = sensor, .from = sim::midnight + 30s});
+    ASSERT_THAT(before, testing::Each(testing::Field(&HistoryRow::code, number(FlowState::admitted))));
+    run_until(70s);
+    const auto changed = std::ranges::count_if(history({.flow = sensor}), [&](const HistoryRow& row) {
+        return row.serial >= before.front().serial && row.serial <= before.back().serial &&
+               row.code != number(FlowState::admitted);
+    });
+    expect_known_issue(changed, {.right = testing::Eq(0), .at_worst = testing::Le(310)});
+}
+
 /// The parameters are the length of a pause in ms, and whether there is a standby.
 class PausedController : public SilentController,
                          public testing::WithParamInterface<std::tuple<int, bool>>,
@@ -152,7 +181,9 @@ TEST_P(PausedController, HasEveryChangeThatItToldOfInHistoryWhichEndsOnTheTruth)
         };
         EXPECT_TRUE(std::ranges::any_of(rows[change.first.flow], tells)) << change.first.reason;
     }
-    EXPECT_EQ(rows[sensor].back().code, number(status(sensor).state));
+    const bool standby_runs_it = trial.standby && run().standby().controller().status(valve).in_charge;
+    const FlowStatus truth = standby_runs_it ? run().standby().controller().status(sensor) : status(sensor);
+    EXPECT_EQ(rows[sensor].back().code, number(truth.state));
     if (!trial.standby) {
         EXPECT_EQ(rows[valve].back().code, number(status(valve).state));
     }

@@ -33,7 +33,9 @@ std::optional<HistoryCursors> cursors_stored_as(ByteView contents) {
     HistoryCursors cursors;
     for (const auto& [name, cursor] : stored->areas) {
         if (!cursor.batches.well_formed() || !cursor.ahead.well_formed() ||
-            !std::ranges::all_of(cursor.unfinished, &Holdings::well_formed, &HistoryCursor::Unfinished::batches))
+            !std::ranges::all_of(cursor.unfinished, &Holdings::well_formed, &HistoryCursor::Unfinished::batches) ||
+            !std::ranges::all_of(cursor.commands_ahead, &NumberSet::well_formed,
+                                 &HistoryCursor::CommandsAhead::serials))
             return std::nullopt;
         cursors[name] = cursor;
     }

@@ -529,6 +529,12 @@ void Controller::Logic::watch_gateways() {
     }
     for (HistoryRow& row : gateway_rows_.take(around.now, around.gateways.quorum().voters().size()))
         around.note(std::move(row));
+    if (around.keeper) {
+        const Serial after = around.notes.serial_to_pass(around.now);
+        for (HistoryRow& row :
+             gateway_rows_.take_corrections(last_words_.departures(), around.time_of_day(around.now), after))
+            around.note(std::move(row));
+    }
     const bool returned = around.outages.beat(around.now, around.gateway_states);
     if (!returned && around.now < next_culprit_review_) return;
     next_culprit_review_ = around.now + 1s;
@@ -618,7 +624,8 @@ void Controller::Logic::look_for_unwritten_marks() {
 
 void Controller::Logic::take_over_notes() {
     if (around.observer()) return;
-    Instant heard = std::min(last_words_.review_keepers(around.now, around.others), unwritten_mark_);
+    Instant heard = std::min(last_words_.review_keepers(around.now, around.time_of_day(around.now), around.others),
+                             unwritten_mark_);
     // Until now it could not tell which flows have no keeper. Nobody has written their rows.
     if (around.others.knows_all() && !std::exchange(knew_all_others_, true) && around.config.defers_sensors)
         heard = around.started;

@@ -54,6 +54,14 @@ struct HistoryCursor {
         static auto fields(auto& self) { return std::tie(self.until, self.batches); }
     };
 
+    /// A valve's commands that were given out of the `ahead` batches. Other batches may have more rows of them.
+    struct CommandsAhead {
+        FlowId valve{};
+        UtcTime last;
+        NumberSet serials;
+        static auto fields(auto& self) { return std::tie(self.valve, self.last, self.serials); }
+    };
+
     UtcTime from = UtcTime::min();  ///< The scan's own.
     UtcTime until = UtcTime::min();
     Holdings batches;
@@ -62,10 +70,12 @@ struct HistoryCursor {
     std::vector<FailSafes> fail_safes;
     /// A scan that resumes may move on before it can fetch these again, so they keep their own time.
     std::vector<Unfinished> unfinished;
+    std::vector<CommandsAhead> commands_ahead;
 
     /// Users store these.
     static auto fields(auto& self) {
-        return std::tie(self.from, self.until, self.batches, self.ahead, self.fail_safes, self.unfinished);
+        return std::tie(self.from, self.until, self.batches, self.ahead, self.fail_safes, self.unfinished,
+                        self.commands_ahead);
     }
     [[nodiscard]] bool has_passed(const BatchId& batch, UtcTime row) const {
         if (ahead.contains(batch)) return true;

@@ -38,7 +38,11 @@ bool AccessControl::admit(Instant now, Client& client, wire::ToGateway& message)
             return require(now, client, permit.may_configure && !client.scope.is_limited(), "change the plant");
         } else {
             if (!require(now, client, permit.may_command, "act as a controller")) return false;
-            if constexpr (is_one_of<Message, Grants>) client.scope.keep(said.grants);
+            if constexpr (is_one_of<Message, Grants>) {
+                std::erase_if(said.grants, [&](const Grant& grant) {
+                    return grant.state != FlowState::closed && !client.scope.has(grant.flow);
+                });
+            }
             if constexpr (is_one_of<Message, Statuses>) client.scope.keep(said.flows);
             if constexpr (is_one_of<Message, Interests, Claims, Checkpoints, wire::Notes>)
                 return vet(now, client, said);
@@ -117,7 +121,7 @@ bool AccessControl::vet(Instant now, const Client& client, wire::Claims& claims)
 
 bool AccessControl::vet(Instant now, const Client& client, wire::Checkpoints& news) {
     std::erase_if(news.checkpoints, [&](const wire::Checkpoint& saved) {
-        return !client.scope.has(saved.flow) || would_oust(now, client, saved.flow, term_of(saved.next_serial));
+        return !client.scope.had_lately(saved.flow) || would_oust(now, client, saved.flow, term_of(saved.next_serial));
     });
     return true;
 }
@@ -133,7 +137,8 @@ bool AccessControl::vet(Instant now, const Client& client, wire::Notes& notes) {
     // The rest is stored, or a controller whose flow has just left its loop could store nothing any more.
     std::erase_if(notes.rows, [&](const wire::HistoryRow& row) {
         const bool is_of_gateway = row.kind == gateway || (row.kind == dropped && row.code == number(gateway));
-        return !is_of_gateway && !require(now, client, client.scope.has(row.flow), "write the history of", row.flow);
+        return !is_of_gateway &&
+               !require(now, client, client.scope.had_lately(row.flow), "write the history of", row.flow);
     });
     const std::string own = wire::issuer_name(client.peer.name, "?");
     const std::string_view for_caller(own.data(), own.size() - 1);
@@ -198,7 +203,9 @@ void AccessControl::end_if_expired(Instant now, Client& client) {
 
 void AccessControl::tick(Instant now) {
     for (const Client& client : gateway_.clients.all()) {
-        if (client.peer.permit.until) end_if_expired(now, *gateway_.clients.find(client.link));
+        Client& own = *gateway_.clients.find(client.link);
+        own.scope.tick();
+        if (client.peer.permit.until) end_if_expired(now, own);
     }
     std::erase_if(held_back_, [&](auto& each) {
         const Client* client = gateway_.clients.find(each.first.first);

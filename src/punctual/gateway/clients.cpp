@@ -131,7 +131,7 @@ void Clients::hold(Instant now) {
 }
 
 void Clients::tell(Client& client, const wire::DirectoryUpdate& lists) {
-    client.scope = Scope(client.peer.permit, lists.directory);
+    client.scope.change_to(Scope(client.peer.permit, lists.directory));
     client.lacks_valves = true;
     if (!client.hello) return;
     if (!client.scope.is_limited()) return outlet_.send(client.link, lists);
@@ -140,6 +140,13 @@ void Clients::tell(Client& client, const wire::DirectoryUpdate& lists) {
 
 void Clients::tell_all(const wire::DirectoryUpdate& lists) {
     for (Client& client : clients_) tell(client, lists);
+}
+
+void Clients::tell_all(const wire::GatewayStates& states) {
+    if (Buffer bytes = encoded(states); std::exchange(told_states_, bytes) == bytes) return;
+    for (const Client& client : clients_) {
+        if (client.hello && !client.hello->observer) outlet_.send(client.link, states);
+    }
 }
 
 void Clients::tell(const Client& client, const wire::FailSafes& known) const {

@@ -68,6 +68,8 @@ public:
     /// Gives the client its part of these lists, by which its scope goes from now on.
     void tell(Client& client, const wire::DirectoryUpdate& lists);
     void tell_all(const wire::DirectoryUpdate& lists);
+    /// Gives the controllers the gateways' last states in history, if those have changed.
+    void tell_all(const wire::GatewayStates& states);
 
     /// For a moment, keeps what it delivers for clients that have yet to dial again.
     void expect_back(Instant now);
@@ -139,6 +141,7 @@ private:
     };
     std::map<FlowId, ReportedWatchdog> watchdogs_;
     std::map<FlowId, std::pair<Instant, wire::RouteDown>> last_routes_;
+    Buffer told_states_;
     bool is_parting_ = false;
     Instant expected_until_ = Instant::min();
     Instant deliver_at_ = never;

@@ -37,8 +37,7 @@ wire::TimeSpan searched(const wire::HistoryRequest& request) {
 /// With the times of the changes that bear on the rows.
 wire::TimeSpan read_for(const wire::HistoryRequest& request) {
     const wire::TimeSpan rows = searched(request);
-    return request.with_changes == wire::RowKind::status ? wire::TimeSpan{rows.from - wire::mark_memory, rows.to}
-                                                         : rows;
+    return request.with_changes == wire::RowKind::status ? wire::changes_bearing_on(rows) : rows;
 }
 
 }  // namespace

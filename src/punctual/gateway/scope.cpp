@@ -4,6 +4,7 @@
 
 #include "punctual/core/lineage.hpp"
 #include "punctual/core/names.hpp"
+#include "punctual/wire/peer_clock.hpp"
 
 namespace punctual {
 
@@ -15,6 +16,15 @@ Scope::Scope(const Permit& permit, const Directory& lists) {
     for (const FlowEntry& flow : with_removed(lists).flows) {
         if (names.contains(folded(flow.name)) || names.contains(folded(flow.loop))) flows_->add(number(flow.spec.id));
     }
+}
+
+void Scope::change_to(Scope next) {
+    constexpr int time_to_close = 5s / beat_period;
+    if (flows_ == next.flows_) return;
+    if (ticks_to_close_ == 0) former_ = {};
+    for (const NumberSet::Run run : flows_ ? flows_->runs() : std::vector<NumberSet::Run>{}) former_.add(run);
+    flows_ = std::move(next.flows_);
+    ticks_to_close_ = time_to_close;
 }
 
 std::optional<NumberSet> Scope::among(std::optional<NumberSet> flows) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "punctual/core/directory.hpp"
@@ -18,6 +19,14 @@ public:
 
     [[nodiscard]] bool is_limited() const { return flows_.has_value(); }
     [[nodiscard]] bool has(FlowId flow) const { return !flows_ || flows_->contains(number(flow)); }
+    /// Also true for a flow that has just left it, whose controller has yet to write that it has closed it.
+    [[nodiscard]] bool had_lately(FlowId flow) const {
+        return has(flow) || (ticks_to_close_ > 0 && former_.contains(number(flow)));
+    }
+    /// For new lists.
+    void change_to(Scope next);
+    /// Call it at each beat.
+    void tick() { ticks_to_close_ = std::max(ticks_to_close_ - 1, 0); }
     /// Nothing stands for all, both in what it takes and in what it returns.
     [[nodiscard]] std::optional<NumberSet> among(std::optional<NumberSet> flows) const;
 
@@ -31,6 +40,8 @@ public:
 
 private:
     std::optional<NumberSet> flows_;
+    NumberSet former_;
+    int ticks_to_close_ = 0;
 };
 
 }  // namespace punctual

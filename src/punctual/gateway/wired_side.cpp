@@ -145,6 +145,7 @@ void WiredSide::Parts::tick(Instant now) {
             to_clients.send(client.link, wire::StillSearching{request.request});
     }
     scanner.tick(now);
+    clients.tell_all(log.last_changes().gateway_states());
     const bool serve = serving.update(now, not_ready.empty(), clients.controllers(now), ring, ports.mesh);
     if (std::exchange(counters.serving, serve) != serve) ports.mesh.set_serving(now, serve);
     ports.mesh.set_wired_time(replicator.wired_time(now));
@@ -277,8 +278,9 @@ void WiredSide::on_arrival(Instant now, const Arrival& arrival) {
     if (flow->direction == Direction::up && parts_->boots.is_used(flow->device, arrival.serial))
         return parts_->ports.drops.on_drop(arrival.flow, DropReason::duplicate);
     const Duration life = flow->deadline + (flow->direction == Direction::down ? timing::receipt_wait : 0us);
-    const bool is_unadmitted = flow->direction == Direction::up && !parts_->grants.is_admitted(arrival.flow);
-    parts_->replicator.add(now, arrival, arrival.sent_after + life, is_unadmitted ? wire::heard_unadmitted : 0);
+    const std::uint8_t verdict =
+        parts_->grants.is_admitted(arrival.flow) ? wire::heard_admitted : wire::heard_unadmitted;
+    parts_->replicator.add(now, arrival, arrival.sent_after + life, flow->direction == Direction::up ? verdict : 0);
 }
 
 void WiredSide::on_fail_safes(Instant now, const std::vector<FailSafeEvidence>& actions) {

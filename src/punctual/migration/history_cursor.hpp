@@ -4,7 +4,7 @@
 
 namespace punctual::migration {
 
-/// As 0.4.0 stored it, without the `unfinished` batches.
+/// As 0.4.0 stored it, without `unfinished` and `commands_ahead`.
 struct CursorOf040 : HistoryCursor {
     static auto fields(auto& self) {
         return std::tie(self.from, self.until, self.batches, self.ahead, self.fail_safes);

@@ -19,10 +19,20 @@ using HistoryRows = std::map<Serial, std::vector<HistoryRow>>;
 inline constexpr std::uint8_t after_clock_step = 1;
 /// A bit in the `code` of a reading: no controller had its flow admitted, as far as the gateway knew.
 inline constexpr std::uint8_t heard_unadmitted = 2;
+/// Its opposite. Releases up to 0.4.0 did not set this one, and those before it set neither.
+inline constexpr std::uint8_t heard_admitted = 4;
 
 /// A controller's mark reaches the gateways within this, or else they have set its grants aside. So a reading's own row
 /// tells of every mark that is older.
 inline constexpr Duration mark_memory = 15s;
+/// A reading is judged by the changes of its whole interval, which may reach this far beyond the span that was asked
+/// for.
+inline constexpr Duration most_overhang = longest_life + 1s;
+
+/// The time of the changes of status that bear on the readings of that span.
+[[nodiscard]] inline TimeSpan changes_bearing_on(TimeSpan readings) {
+    return {readings.from - mark_memory - most_overhang, readings.to + most_overhang};
+}
 
 /// From a row's date to that of a possible copy: the least and the most, in seconds.
 using DateShift = std::pair<std::int64_t, std::int64_t>;

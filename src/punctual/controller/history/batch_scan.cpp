@@ -9,6 +9,8 @@ namespace {
 constexpr Duration answering_time = 5s;
 /// For gateways that are needed to come back. Links that closed while this client stalled are up again by then.
 constexpr Duration returning_time = 2s;
+/// The last gateway may have rows that were never acknowledged, so it is waited for a moment.
+constexpr Duration time_for_the_last = 100ms;
 constexpr Duration own_stall = 1s;
 constexpr Duration following_period = 250ms;
 
@@ -41,7 +43,8 @@ void BatchScan::ask(Instant now) {
     for (const GatewayLink& link : gateways_.all()) {
         Source& source = sources_.try_emplace(link.gateway, Source{link.link}).first->second;
         if (source.link != link.link && !is_done(source)) source = {link.link};
-        if (is_present(now, link.gateway, source)) slowest = std::min(slowest, source.reached);
+        if (is_present(now, link.gateway, source) && link.gateway != left_behind_)
+            slowest = std::min(slowest, source.reached);
     }
     for (const GatewayLink& link : gateways_.all()) {
         Source& source = sources_.at(link.gateway);
@@ -57,6 +60,17 @@ void BatchScan::ask(Instant now) {
     }
 }
 
+void BatchScan::note_lag(Instant now) {
+    Source* awaited = nullptr;
+    Instant since = long_ago;
+    for (auto& [gateway, source] : sources_) {
+        if (!is_present(now, gateway, source)) continue;
+        if (source.asked_at && std::exchange(awaited, &source) != nullptr) return;
+        since = std::max(since, source.asked_at.value_or(source.answered_at.value_or(now)));
+    }
+    if (awaited != nullptr && now >= since + time_for_the_last) awaited->lags = true;
+}
+
 std::optional<BatchScan::Progress> BatchScan::progress(Instant now) {
     if (const Instant before = std::exchange(ran_at_, now); before + own_stall < now) {
         short_since_ = never;
@@ -64,14 +78,25 @@ std::optional<BatchScan::Progress> BatchScan::progress(Instant now) {
             if (source.asked_at) source.asked_at = now;
         }
     }
-    Progress progress;
+    note_lag(now);
     std::map<Address, wire::HistoryReply> replies;
     for (const auto& [gateway, source] : sources_) {
-        if (!is_present(now, gateway, source)) continue;
+        if (is_present(now, gateway, source) && source.answered_at) replies[gateway] = source.standing;
+    }
+    left_behind_.reset();
+    for (const auto& [gateway, source] : sources_) {
+        if (!source.lags || left_behind_) continue;
+        std::map<Address, wire::HistoryReply> others = replies;
+        others.erase(gateway);
+        if (!directory_.devices.empty() && gaps_in(others, request_.awaited, directory_, gateways_).empty())
+            left_behind_ = gateway;
+    }
+    Progress progress;
+    for (const auto& [gateway, source] : sources_) {
+        if (!is_present(now, gateway, source) || gateway == left_behind_) continue;
         if (!source.answered_at) return std::nullopt;
         progress.reached = std::min(progress.reached, source.reached);
         progress.listed_at = std::min(progress.listed_at.value_or(source.listed_at), source.listed_at);
-        replies[gateway] = source.standing;
     }
     progress.gaps = gaps_in(replies, request_.awaited, directory_, gateways_);
     const auto is_absent = [&](const DeviceEntry& device) {

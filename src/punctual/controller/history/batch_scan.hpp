@@ -9,7 +9,7 @@
 namespace punctual::control {
 
 /// Fetches each batch of a span once, from whichever gateway has it, roughly in order of time.
-/// Any one gateway may fail or come back meanwhile.
+/// Any one gateway may fail, lag or come back meanwhile.
 class BatchScan {
 public:
     /// No gateway is asked to go further than this beyond the slowest.
@@ -46,17 +46,21 @@ private:
         UtcTime reached = UtcTime::min();
         UtcTime listed_at;
         wire::HistoryReply standing;
+        bool lags = false;  ///< The others have waited for its answer, and go on if they have every row without it.
     };
 
     [[nodiscard]] bool is_done(const Source& source) const {
         return !request_.follows && source.reached == UtcTime::max();
     }
+    /// Marks the gateway that alone keeps the others waiting, if there is one.
+    void note_lag(Instant now);
     [[nodiscard]] bool is_present(Instant now, Address gateway, const Source& source) const;
 
     GatewayLinks& gateways_;
     const Directory& directory_;
     wire::ScanRequest request_;
     std::map<Address, Source> sources_;
+    std::optional<Address> left_behind_;
     Instant ran_at_ = long_ago;
     Instant short_since_ = never;  ///< Since when more gateways are absent than it can do without.
 };

@@ -28,9 +28,11 @@ void Admissions::add(const HistoryRow& change) {
 void Admissions::mark(HistoryRow& reading) const {
     auto first = admitted_from_.upper_bound(reading.at);
     if (first != admitted_from_.begin()) --first;
+    // No reader looks further back, so an older mark must not overrule the gateway.
+    const UtcTime oldest = (reading.code & wire::heard_admitted) != 0 ? reading.at - wire::mark_memory : UtcTime::min();
     const bool admitted = (reading.code & wire::heard_unadmitted) == 0 &&
                           std::all_of(first, admitted_from_.upper_bound(reading.at + reading.uncertainty),
-                                      [](const auto& stretch) { return stretch.second; });
+                                      [&](const auto& stretch) { return stretch.second || stretch.first < oldest; });
     reading.code = number(admitted ? FlowState::admitted : FlowState::degraded);
 }
 

@@ -16,6 +16,9 @@ public:
     void add(Instant now, wire::HistoryRow row);
     /// Gives the rows to write now, in a plant of that many gateways.
     std::vector<wire::HistoryRow> take(Instant now, std::size_t gateways);
+    /// For a keeper, once for each other keeper's departure: its own states, where history's last rows have others.
+    /// Their serials are above `after`.
+    std::vector<wire::HistoryRow> take_corrections(std::uint64_t departures, UtcTime date, Serial after);
 
 private:
     wire::GatewayStates stored_;
@@ -23,6 +26,8 @@ private:
     std::set<FlowId> seen_;  ///< The gateways that have had their first row.
     std::vector<wire::HistoryRow> waiting_;
     Instant waiting_since_;
+    std::map<FlowId, wire::HistoryRow> own_;  ///< The last row of each gateway, whether it was written or not.
+    std::uint64_t departures_ = 0;
 };
 
 }  // namespace punctual::control

@@ -35,6 +35,7 @@ HistoryFeed::HistoryFeed(GatewayLinks& gateways, const Directory& directory, std
       lent_{gateways, directory, scan_, valves_, last_scan_id} {
     follow_lists();
     start_from(scan_.after.value_or(HistoryCursor{}));
+    given_ahead_ = resumed_.commands_ahead;
     for (const auto& [valve, ids] : resumed_.fail_safes) {
         given_fail_safes_[valve].ids.add(ids);
         given_fail_safes_[valve].latest = ids;
@@ -222,6 +223,11 @@ void HistoryFeed::start_late_rows(Instant now) {
     if (std::ranges::all_of(aside_, must_wait)) return;
     HistoryCursor before = cursor();
     wire::ScanRequest request = request_for_kinds();
+    std::vector<HistoryRow> given;
+    for (const Aside& batch : aside_) {
+        for (const HistoryRow& row : batch.rows)
+            std::ranges::move(window_->given_beside(row), std::back_inserter(given));
+    }
     std::vector<HistoryRow> rows;
     for (const Aside& batch : aside_) {
         if (must_wait(batch)) continue;
@@ -246,7 +252,7 @@ void HistoryFeed::start_late_rows(Instant now) {
     }
     unbegun_.pass(until_);
     std::erase_if(aside_, std::not_fn(must_wait));
-    late_.emplace(lent_, std::move(rows), std::move(before), std::move(request));
+    late_.emplace(lent_, std::move(rows), std::move(given), std::move(before), std::move(request));
 }
 
 HistoryCursor HistoryFeed::cursor() const {
@@ -265,6 +271,7 @@ HistoryCursor HistoryFeed::cursor() const {
     cursor.unfinished.push_back({until_, unbegun_.unfinished_among(cursor.batches)});
     std::erase_if(cursor.unfinished, [](const HistoryCursor::Unfinished& some) { return some.batches.empty(); });
     for (const auto& [valve, given] : given_fail_safes_) cursor.fail_safes.push_back({valve, given.latest});
+    cursor.commands_ahead = given_ahead_;
     return cursor;
 }
 
@@ -277,7 +284,26 @@ bool HistoryFeed::is_repeated_fail_safe(const HistoryRow& row) {
     return false;
 }
 
+void HistoryFeed::give_commands_once(std::vector<HistoryRow>& rows) {
+    const auto of_valve = [this](FlowId valve) {
+        return std::ranges::find(given_ahead_, valve, &HistoryCursor::CommandsAhead::valve);
+    };
+    std::erase_if(rows, [&](const HistoryRow& row) {
+        const auto given = row.kind == RowKind::command ? of_valve(row.flow) : given_ahead_.end();
+        return given != given_ahead_.end() && given->serials.contains(row.serial);
+    });
+    for (const HistoryRow& row : rows) {
+        if (row.kind != RowKind::command || row.at - RowWindow::reach <= until_) continue;
+        if (of_valve(row.flow) == given_ahead_.end()) given_ahead_.push_back({row.flow, row.at});
+        HistoryCursor::CommandsAhead& given = *of_valve(row.flow);
+        given.serials.add(row.serial);
+        given.last = std::max(given.last, row.at);
+    }
+    std::erase_if(given_ahead_, [this](const auto& given) { return given.last + RowWindow::look_back < until_; });
+}
+
 void HistoryFeed::hand_over(HistoryPage page) {
+    if (scan_.follows) give_commands_once(page.rows);
     std::erase_if(page.rows, std::bind_front(&HistoryFeed::is_repeated_fail_safe, this));
     page.cursor = cursor();
     last_page_until_ = until_;

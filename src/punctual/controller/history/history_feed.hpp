@@ -58,6 +58,8 @@ private:
     [[nodiscard]] bool is_busy() const { return late_ || distant_; }
     [[nodiscard]] HistoryCursor cursor() const;
     bool is_repeated_fail_safe(const HistoryRow& row);
+    /// Takes out the commands that were given ahead of the scan's time, and notes those that are now.
+    void give_commands_once(std::vector<HistoryRow>& rows);
     void hand_over(HistoryPage page);
 
     HistoryScan scan_;
@@ -78,6 +80,7 @@ private:
     std::vector<Aside> aside_;
     std::optional<LateRows> late_;
     std::map<FlowId, GivenFailSafes> given_fail_safes_;
+    std::vector<HistoryCursor::CommandsAhead> given_ahead_;
     std::vector<HistoryGap> gaps_;  ///< Those that hold for every page until the gateways say otherwise.
     bool has_ended_ = false;
     std::vector<std::function<void()>> calls_;

@@ -209,7 +209,11 @@ void HistoryReader::end_page(Instant now, Job job) {
 
 void HistoryReader::ask_for_changes(Instant now, Job job) {
     HistoryQuery query{job.query.flow, job.request.with_changes.value(), job.request.from, job.request.to};
-    if (query.kind == RowKind::status) query.from -= wire::mark_memory;
+    if (query.kind == RowKind::status) {
+        const wire::TimeSpan span = wire::changes_bearing_on({query.from, query.to});
+        query.from = span.from;
+        query.to = span.to;
+    }
     query.limit = SIZE_MAX;
     ask(now, {.query = query, .serves = std::make_shared<Job>(std::move(job))});
 }

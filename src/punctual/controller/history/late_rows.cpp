@@ -10,8 +10,13 @@ constexpr Duration judged_together = 10s;
 
 }  // namespace
 
-LateRows::LateRows(const ScanParts& lent, std::vector<HistoryRow> rows, HistoryCursor cursor, wire::ScanRequest request)
-    : lent_(lent), rows_(std::move(rows)), cursor_(std::move(cursor)), request_(std::move(request)) {
+LateRows::LateRows(const ScanParts& lent, std::vector<HistoryRow> rows, std::vector<HistoryRow> given,
+                   HistoryCursor cursor, wire::ScanRequest request)
+    : lent_(lent),
+      rows_(std::move(rows)),
+      given_(std::move(given)),
+      cursor_(std::move(cursor)),
+      request_(std::move(request)) {
     std::ranges::stable_sort(rows_, {}, &HistoryRow::at);
 }
 
@@ -33,6 +38,7 @@ void LateRows::start_next_rows() {
         const RowWindow::Standing standing = cursor_.has_passed(batch, row.at) ? given : other;
         window_->add(std::move(row), standing);
     });
+    for (const HistoryRow& row : given_) window_->add(row, given);
     for (std::size_t i = 0; i < rows_.size(); ++i) {
         const auto holds = [&](const wire::TimeSpan& span) { return span.overlaps({rows_[i].at, rows_[i].at}); };
         if (std::ranges::any_of(fetch_->spans(), holds))

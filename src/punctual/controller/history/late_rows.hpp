@@ -10,8 +10,9 @@ namespace punctual::control {
 class LateRows {
 public:
     /// `cursor` is without the rows' own batches. `request` has the kinds to ask for, and knows the wholly late
-    /// batches.
-    LateRows(const ScanParts& lent, std::vector<HistoryRow> rows, HistoryCursor cursor, wire::ScanRequest request);
+    /// batches. `given` are rows of their groups that are known to be out, whichever gateways answer.
+    LateRows(const ScanParts& lent, std::vector<HistoryRow> rows, std::vector<HistoryRow> given, HistoryCursor cursor,
+             wire::ScanRequest request);
     LateRows(const LateRows&) = delete;
     LateRows& operator=(const LateRows&) = delete;
 
@@ -24,6 +25,7 @@ private:
 
     ScanParts lent_;
     std::vector<HistoryRow> rows_;  ///< In order of time.
+    std::vector<HistoryRow> given_;
     std::size_t next_row_ = 0;
     HistoryCursor cursor_;
     wire::ScanRequest request_;

@@ -77,6 +77,15 @@ void RowWindow::add_at(UtcTime at, HistoryRow row, Standing standing) {
     coming_.push({at, &flow, rows.emplace_hint(rows.end(), serial, Held{std::move(row), standing})});
 }
 
+std::vector<HistoryRow> RowWindow::given_beside(const HistoryRow& row) {
+    if (number(row.flow) >= flows_.size()) return {};
+    std::vector<HistoryRow> given;
+    for (auto [each, last] = flows_[number(row.flow)].rows_of(row.kind).equal_range(row.serial); each != last; ++each) {
+        if (each->second.standing == Standing::given) given.push_back(each->second.row);
+    }
+    return given;
+}
+
 void RowWindow::take(UtcTime until, UtcTime settled, HistoryPage& page) {
     const auto give_commands = [&](UtcTime before) {
         while (!commands_.empty() && commands_.begin()->first < before)

@@ -36,6 +36,8 @@ public:
     /// The same, but the row is held around that time, and not around its own.
     void add_at(UtcTime at, HistoryRow row, Standing standing);
     [[nodiscard]] bool is_asked_for(const HistoryRow& row) const;
+    /// The rows that it still holds of that row's group, and counts as given.
+    [[nodiscard]] std::vector<HistoryRow> given_beside(const HistoryRow& row);
     /// Adds the rows from before `until` to the page, in order of time. Receipts from before `settled` may stand in for
     /// their commands. Then it forgets what no later row needs.
     void take(UtcTime until, UtcTime settled, HistoryPage& page);
