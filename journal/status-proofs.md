@@ -154,7 +154,7 @@ One that dies without its gateways is charged even for a flow that it was only a
 One that closes a valve before it exits leaves only the commands without a receipt.
 
 Each controller writes only its own account, and passes the others' on. A valve's budget is spent by their sum. A sensor's readings go to
-every controller, so its misses are known by their serials, and a reading that several missed counts once. A controller that starts holds them all. One that has promised before takes them in whenever it takes a valve, or comes back to a majority of the gateways without one.
+every controller, so its misses are known by their serials, and a reading that several missed counts once. A controller that opens the flow holds them all. One that has promised since takes them in whenever it takes a valve, or comes back to a majority of the gateways without one. Those from before that moment count even if it learns of them later.
 While it has no valve, a standby also takes in the account of any controller that goes, and so does a primary that has been away.
 
 ### The test

@@ -316,19 +316,25 @@ TEST_F(Absence, AReportRefundsNoneOfWhatEitherHasMissed) {
     EXPECT_LE(left(*absent, pressure), 100 - missed);
 }
 
-/// A standby has had the sensor closed while it spent most of its budget under the primary.
+/// The primary has missed readings that its standby was handed.
 struct Takeover : Budgets {
     Seat& primary = add({pressure, valve});
     Seat& standby = add({pressure, valve}, {.role = ControllerRole::standby});
 
     Takeover() {
         readings(200);
-        standby.controller.close(pressure);
-        readings(10);
-        readings(50, std::nullopt);
-        readings(200);
-        standby.controller.open(pressure);
-        readings(200);
+        repeat(50, 50ms, [&](int) {
+            const Serial serial = next_serial[pressure];
+            sample(pressure, std::nullopt);
+            tell_only(standby, wire::Evidence{.arrivals = {{pressure, serial, payload_of(serial), now}}});
+        });
+        readings(400);
+        EXPECT_EQ(left(standby, pressure), 100);
+    }
+    void tell_only(Seat& seat, const wire::ToController& message) {
+        Buffer bytes;
+        encode_message<wire::ToController>(bytes, message);
+        seat.controller.on_link_message(now, LinkId{0}, view(bytes));
     }
 };
 
@@ -374,6 +380,135 @@ TEST_F(Takeover, ChargesAnOutageOnlyUntilThePrimaryIsBackWithItsOwnCount) {
     primary.unheard_by = {};
     readings(40);
     EXPECT_EQ(left(standby, pressure), before - 2);
+}
+
+/// A primary goes away for 5 s, and its standby takes the valve.
+struct LostPrimary : Absence {
+    LostPrimary() {
+        absent = &add({pressure, valve});
+        other = &add({pressure, valve}, {.role = ControllerRole::standby});
+        readings(200);
+    }
+    /// Returns the readings that were sent before the takeover.
+    int stay_away() {
+        int sent = 0;
+        for (; sent < 20 && !other->controller.status(valve).in_charge; ++sent) readings(1);
+        readings(100);
+        return sent;
+    }
+};
+
+TEST_F(LostPrimary, ThatWasCutOffHandsOnItsMissesAsItReturns) {
+    absent->deaf_to = absent->unheard_by = {LinkId{0}, LinkId{1}, LinkId{2}};
+    stay_away();
+    come_back();
+    readings(100);
+    ASSERT_LE(left(*absent, pressure), 90);
+    EXPECT_EQ(left(*other, pressure), left(*absent, pressure));
+}
+
+TEST_F(LostPrimary, ThatWasFrozenHandsOnOnlyThoseFromBeforeTheTakeover) {
+    absent->running = false;
+    const int missed = stay_away();
+    absent->running = true;
+    readings(100);
+    ASSERT_LE(left(*absent, pressure), 62);
+    EXPECT_LE(left(*other, pressure), 100 - missed);
+    EXPECT_GE(left(*other, pressure), 100 - missed - 2);
+}
+
+TEST_F(LostPrimary, KnownIssueHandsOnNoneOfItsMissesWhileItIsCutOff) {
+    absent->deaf_to = absent->unheard_by = {LinkId{0}, LinkId{1}, LinkId{2}};
+    const int missed = stay_away();
+    expect_known_issue(left(*other, pressure), {.right = testing::Le(100 - missed), .at_worst = testing::Le(100)});
+}
+
+/// Two controllers have had the sensor admitted, and the second sees no more of it for a while.
+struct OneLooksAway : Budgets {
+    Seat& first = add({pressure});
+    Seat& second = add({pressure});
+
+    OneLooksAway() { readings(200); }
+    /// Returns what is left of the first's budget.
+    int outage() {
+        readings(50, std::nullopt);
+        readings(200);
+        EXPECT_LE(left(first, pressure), 60);
+        return left(first, pressure);
+    }
+    /// Every controller saves when a gateway returns.
+    void restart_gateway() {
+        gateways[2].running = false;
+        readings(40);
+        gateways[2].running = true;
+        readings(20);
+    }
+    int left_to_a_new_controller() {
+        const Seat& next = add({pressure});
+        readings(20);
+        return left(next, pressure);
+    }
+};
+
+TEST_F(OneLooksAway, OneThatHasClosedItDoesNotAgeTheOthersMisses) {
+    second.controller.close(pressure);
+    readings(2000);
+    const int after_outage = outage();
+    restart_gateway();
+    EXPECT_EQ(left(first, pressure), after_outage);
+    EXPECT_EQ(left_to_a_new_controller(), after_outage);
+}
+
+TEST_F(OneLooksAway, NorAcrossARestartOfTheSensor) {
+    second.controller.close(pressure);
+    readings(20);
+    restart_sensor();
+    readings(4100);
+    const int after_outage = outage();
+    restart_gateway();
+    EXPECT_EQ(left(first, pressure), after_outage);
+    EXPECT_EQ(left_to_a_new_controller(), after_outage);
+    readings(1800);
+    restart_gateway();
+    EXPECT_EQ(left(first, pressure), 100);
+}
+
+TEST_F(OneLooksAway, NorDoesOneThatReturnsAndSavesBeforeItsNextReading) {
+    second.deaf_to = second.unheard_by = {LinkId{0}, LinkId{1}, LinkId{2}};
+    readings(2000);
+    const int after_outage = outage();
+    second.deaf_to = second.unheard_by = {};
+    for (std::uint16_t link = 0; link < gateway_count; ++link) {
+        second.controller.on_link_down(now, LinkId{link});
+        second.controller.on_link_up(now, LinkId{link}, {.gateway = Address{link}});
+    }
+    run_for(800ms);
+    EXPECT_EQ(left(first, pressure), after_outage);
+    readings(20);
+    EXPECT_EQ(left(first, pressure), after_outage);
+    EXPECT_EQ(left(second, pressure), after_outage);
+}
+
+TEST_F(OneLooksAway, OneThatOpensItAgainHasTheMissesOfTheOthersTurn) {
+    second.controller.close(pressure);
+    readings(20);
+    const int after_outage = outage();
+    first.controller.close(pressure);
+    readings(20);
+    second.controller.open(pressure);
+    readings(200);
+    EXPECT_EQ(left(second, pressure), after_outage);
+}
+
+TEST_F(OneLooksAway, AndThoseThatTheOtherDidNotLiveToCount) {
+    second.controller.close(pressure);
+    readings(20);
+    readings(36, std::nullopt);
+    first.running = false;
+    readings(100);
+    second.controller.open(pressure);
+    readings(200);
+    EXPECT_LE(left(second, pressure), 100 - 36);
 }
 
 TEST_F(Budgets, WhatAStandbySleepsThroughCostsThePrimaryNothing) {

@@ -163,7 +163,8 @@ void ReadingFlow::on_checkpoint(const wire::Checkpoint& checkpoint) {
     learn_past(*saved);
     note_exit(saved->own);
     for (const Account& account : saved->others) note_exit(account);
-    const bool latest = succession_.on_checkpoint(*saved, checkpoint.next_serial);
+    const bool idle = !is_open() && settled_until_ > admission().admitted_until();
+    const bool latest = succession_.on_checkpoint(*saved, checkpoint.next_serial, idle);
     if (latest && !admission().has_promised()) {
         inherit_ledger(*saved);
         if (saved->proof) proof_.inherit(*saved->proof);
@@ -216,7 +217,7 @@ void ReadingFlow::settle(Lookout& lookout) {
             }
             first_offered_ = std::exchange(last_offered_, std::nullopt);
         } else {
-            const Succession::Change change = succession_.settle(admission().has_promised());
+            const Succession::Change change = succession_.settle(admission().admitted_from() >= opened());
             refund(change.given_back);
             if (change.to_save) save_again();
             if (queued_.count() > 0 && 2 * queued_.count() >= budget_left()) backlog_at_ = around().now;
@@ -445,9 +446,10 @@ void ReadingFlow::advance(Serial next, Instant sent_after) {
     const Serial step = next_ ? next - *next_ : remembered_serials;
     handed_over_ = step < remembered_serials ? handed_over_ << step : 0;
     next_ = next;
+    const bool watching = settled_until_ >= opened();
     settled_until_ = std::max(settled_until_, sent_after);
     if (next == first_unmet_.serial) first_unmet_.sent_after = std::max(first_unmet_.sent_after, sent_after);
-    succession_.on_settled(next, sent_after);
+    succession_.on_settled(next, sent_after, watching);
 }
 
 Instant ReadingFlow::budget_lasts_until() const {

@@ -12,11 +12,17 @@ constexpr std::int64_t oldest_age = window_messages - 2;
 
 auto name_of(const Run& run) { return std::tie(run.hardware, run.from, run.writer); }
 
-/// The readings that a run stands for, on a line on which runs overlap only if they share readings. Those that are
+/// The readings of a run that are held, on a line on which runs overlap only if they share readings. Those that are
 /// assumed for the end of a life may never have had their serials, so each block is given room for them.
 std::pair<Serial, Serial> extent(const Run& run) {
     const Serial first = run.from + run.from / serial_block * window_messages;
-    return {first, first + static_cast<Serial>(run.count)};
+    return {first, first + static_cast<Serial>(std::min(run.count, run.held))};
+}
+
+/// None of the run's readings has this serial, or a later one.
+Serial end_of(const Run& run) {
+    const Serial unbroken = run.from + static_cast<Serial>(run.count);
+    return run.exposure ? run.exposure->until.value_or(unbroken) : unbroken;
 }
 
 }  // namespace
@@ -67,7 +73,8 @@ std::int64_t MissedReadings::sent_since(std::optional<Serial> counted_to) const 
     if (!counted_to) return 0;
     if (*counted_to / serial_block == counted_to_ / serial_block)
         return static_cast<std::int64_t>(counted_to_) - static_cast<std::int64_t>(*counted_to);
-    return *counted_to < counted_to_ ? static_cast<std::int64_t>(counted_to_ % serial_block) : -window_messages;
+    if (*counted_to < counted_to_) return static_cast<std::int64_t>(counted_to_ % serial_block);
+    return -window_messages - distance_to(*counted_to);
 }
 
 void MissedReadings::merge(const std::vector<SavedMisses>& saved, std::optional<Serial> counted_to) {
@@ -78,14 +85,17 @@ void MissedReadings::merge(const std::vector<SavedMisses>& saved, std::optional<
     const std::int64_t later = sent_since(counted_to);
     for (const SavedMisses& misses : saved) {
         Serial from = 0;
-        for (const SavedMisses::Run& run : misses.runs) {
-            insert({.hardware = misses.hardware,
-                    .from = from += run.step,
+        for (const SavedMisses::Run& copy : misses.runs) {
+            Run run{.hardware = misses.hardware,
+                    .from = from += copy.step,
                     .writer = misses.writer,
-                    .count = std::min<std::int64_t>(run.count, window_messages),
-                    .exposure = run.exposure,
-                    .held = false,
-                    .position = position_ - (run.age + later)});
+                    .count = std::min<std::int64_t>(copy.count, window_messages),
+                    .exposure = copy.exposure,
+                    .held = 0};
+            // A controller that is behind passes on runs that it has not counted up to, and can give them no age.
+            const bool undated = copy.age == 0 && run.hardware == hardware_ && counted_to && end_of(run) > *counted_to;
+            run.position = position_ - (undated ? sent_since(end_of(run)) : copy.age + later);
+            insert(run);
         }
     }
     recount();
@@ -97,7 +107,17 @@ void MissedReadings::merge(const std::vector<std::uint16_t>& ages, std::int64_t 
 }
 
 void MissedReadings::hold(const std::function<bool(const Run&)>& which) {
-    for (Run& run : runs_) run.held = run.held || which(run);
+    for (Run& run : runs_) {
+        if (run.held < run.count && which(run)) run.held = window_messages;
+    }
+    recount();
+}
+
+void MissedReadings::hold_before(Serial serial) {
+    for (Run& run : runs_) {
+        if (run.hardware == hardware_ && run.from < serial)
+            run.held = std::max(run.held, static_cast<std::int64_t>(serial - run.from));
+    }
     recount();
 }
 
@@ -122,7 +142,7 @@ int MissedReadings::count_held(const std::function<bool(const Run&)>& which) con
     Serial count = 0;
     std::pair<std::uint32_t, Serial> reached;
     for (const Run& run : runs_) {
-        if (!run.held || !which(run)) continue;
+        if (run.held == 0 || !which(run)) continue;
         const auto [first, end] = extent(run);
         const Serial from = run.hardware == reached.first ? std::clamp(reached.second, first, end) : first;
         count += end - from;
@@ -177,7 +197,7 @@ void MissedReadings::forget_serials() {
     const std::size_t before = ages.size();
     for (const Run& run : runs_) {
         const auto age = static_cast<std::uint16_t>(std::max<std::int64_t>(position_ - run.position, 0));
-        if (run.held) ages.insert(ages.end(), static_cast<std::size_t>(run.count), age);
+        ages.insert(ages.end(), static_cast<std::size_t>(std::min(run.count, run.held)), age);
     }
     // Of runs that overlap, the younger count.
     std::sort(ages.begin() + static_cast<std::ptrdiff_t>(before), ages.end());

@@ -40,14 +40,17 @@ public:
         std::int64_t count = 0;            ///< It only ever goes down.
         std::optional<Exposure> exposure;  ///< What they stand for, if they are assumed.
         Instant ended = never;             ///< When the exposure was over at the latest.
-        bool held = true;                  ///< Against this controller's budget. Others' runs are passed on anyway.
-        std::int64_t position = 0;         ///< Of the last of them, among the flow's messages.
+        /// So many of the first count against this controller's budget, at most. Others' runs are passed on anyway.
+        std::int64_t held = window_messages;
+        std::int64_t position = 0;  ///< Of the last of them, among the flow's messages.
     };
 
     explicit MissedReadings(std::uint32_t hardware) : hardware_(hardware) {}
 
     /// The sensor has sent every reading below this serial. Returns true if misses have left the window.
     bool count_to(Serial next);
+    /// Until the next `count_to`, the checkpoints say how far the sensor has come.
+    void stop_counting() { counting_ = false; }
     /// The last of the run's readings was below the serial `sent_by`. A run that is known already is left as it is.
     void add(Run run, Serial sent_by);
     /// The sensor's serials start afresh.
@@ -59,6 +62,8 @@ public:
     void merge(const std::vector<std::uint16_t>& ages, std::int64_t later, std::optional<Serial> counted_to);
     /// Holds further runs against the budget.
     void hold(const std::function<bool(const Run&)>& which);
+    /// Holds the present transmitter's misses below this serial, whoever counted them.
+    void hold_before(Serial serial);
     /// Shows `evidence` each of the present transmitter's assumed runs, so that it may narrow the exposure.
     void narrow(const std::function<void(Run&)>& evidence);
     /// Gives back what the record rules out. Returns by how much the runs of this `writer` have gone down.

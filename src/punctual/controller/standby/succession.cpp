@@ -48,11 +48,12 @@ std::optional<Exposure> exposure_of(const Account& account) {
 
 }  // namespace
 
-bool Succession::on_checkpoint(SavedBudget saved, Serial place) {
+bool Succession::on_checkpoint(SavedBudget saved, Serial place, bool idle) {
     const bool same_transmitter = saved.hardware.value_or(missed_.hardware()) == missed_.hardware();
     const auto counted_to = [&](const Account& account) {
         return same_transmitter && account.counted_to > 0 ? std::optional(account.counted_to) : std::nullopt;
     };
+    if (idle && place >= place_) missed_.stop_counting();
     missed_.merge(saved.missed, counted_to(saved.own));
     if (const std::optional<Serial> next = counted_to(saved.own)) uncharge_gaps(saved.own.writer, *next);
     const auto take_ages = [&](Account& account) {
@@ -74,16 +75,19 @@ bool Succession::on_checkpoint(SavedBudget saved, Serial place) {
     return true;
 }
 
-void Succession::on_settled(Serial next, Instant sent_after) {
+void Succession::on_settled(Serial next, Instant sent_after, bool watching) {
     const bool aged_out = missed_.count_to(next);
     changed_ = accounts_.count_to(next) || aged_out || changed_;
     to_save_ = to_save_ || aged_out;
-    if (!std::exchange(next_, next)) {
+    if (!std::exchange(next_, next)) watching_since_ = around_.now;
+    if (!watching) {
         watching_from_ = next;
-        watching_since_ = around_.now;
         changed_ = true;
     }
-    if (caught_up_ < around_.took_over && sent_after >= around_.took_over) caught_up_ = around_.now;
+    if (caught_up_ < around_.took_over && sent_after >= around_.took_over) {
+        caught_up_ = around_.now;
+        caught_up_to_ = next;
+    }
     if (sent_after < promises_ended_) return;
     promises_ended_ = never;
     accounts_.for_each_open([&](Account& account, int /*further*/) {
@@ -130,7 +134,7 @@ void Succession::on_replaced() {
     record_ = {};
     accounts_.forget_serials();
     gaps_.clear();
-    watching_from_ = 0;
+    watching_from_ = caught_up_to_ = 0;
     changed_ = true;
 }
 
@@ -190,6 +194,8 @@ Succession::Change Succession::settle(bool has_promised) {
     const bool accounts_fell = settle_accounts();
     const auto inherits = [&](std::uint64_t writer) { return !has_promised || succeeds(writer); };
     missed_.hold([&](const MissedReadings::Run& run) { return run.from < watching_from_ || inherits(run.writer); });
+    // One that was cut off or frozen says what it missed before the takeover only once it is back.
+    missed_.hold_before(caught_up_to_);
     accounts_.for_each_open([&](const Account& account, int further) {
         if (!around_.observer() && watched(account) && inherits(account.writer)) charge_gaps(account, further);
     });

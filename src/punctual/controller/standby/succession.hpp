@@ -7,17 +7,19 @@ namespace punctual::control {
 
 /// What is spent of a sensor's budget, by this controller and by those that it succeeds.
 ///
-/// Every controller that runs is handed every reading. One that starts holds all the misses in the checkpoints, and
-/// the further misses that their writers may have had. One that has promised holds another's only once it succeeds it.
+/// Every controller that has the flow open is handed every reading. One that opens it holds all the misses in the
+/// checkpoints, and the further misses that their writers may have had. One that has promised since then holds
+/// another's only once it succeeds it.
 class Succession {
 public:
     Succession(const Surroundings& around, const FlowSpec& spec)
         : around_(around), spec_(spec), missed_(around.roster.hardware(spec.device)) {}
 
-    /// Takes a checkpoint. Returns false if it has had a later one.
-    bool on_checkpoint(SavedBudget saved, Serial place);
-    /// This controller has settled every reading below `next`, and no later one was sent before `sent_after`.
-    void on_settled(Serial next, Instant sent_after);
+    /// Takes a checkpoint. Returns false if it has had a later one. An `idle` flow is closed, and awaits no reading.
+    bool on_checkpoint(SavedBudget saved, Serial place, bool idle);
+    /// This controller has settled every reading below `next`, and no later one was sent before `sent_after`. Unless
+    /// it was `watching`, some were sent before it opened the flow.
+    void on_settled(Serial next, Instant sent_after, bool watching);
     /// It was not handed up to this many of the readings from `from` and before `until`, promised or not.
     void on_lost(Serial from, Serial until, std::int64_t readings);
     /// It has missed these promised readings, all of them below the serial `sent_by`.
@@ -37,7 +39,7 @@ public:
         bool to_save = false;
         std::int64_t given_back = 0;  ///< Of this controller's own misses.
     };
-    /// Call it after every event, and say whether this controller has ever promised the flow.
+    /// Call it after every event, and say whether this controller has promised the flow since it last opened it.
     Change settle(bool has_promised);
 
     [[nodiscard]] int spent() const { return missed_.count() + further_; }
@@ -89,7 +91,7 @@ private:
     int further_ = 0;
     Serial place_ = 0;
     std::optional<Serial> next_;
-    Serial watching_from_ = 0;
+    Serial watching_from_ = 0;  ///< Since the flow was last opened.
     Instant watching_since_ = never;
     std::vector<Gap> gaps_;     ///< Oldest first.
     Instant gaps_due_ = never;  ///< When it can tell whether the others have outlived the last.
@@ -98,6 +100,7 @@ private:
     Instant took_over_ = long_ago;  ///< The last takeover that `settle` has seen.
     /// When it had settled all that was sent before its last takeover, if that is no earlier than the takeover.
     Instant caught_up_ = long_ago;
+    Serial caught_up_to_ = 0;  ///< The `next_` of that moment.
     std::uint64_t others_version_ = 0;
     bool may_turn_out_watched_ = false;  ///< A writer whose further misses it holds may still be running.
     bool to_save_ = false;
