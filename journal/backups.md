@@ -26,7 +26,18 @@ The backup asks for 64 KiB at a time, on a link of its own, and the store's read
 | Leave out `stores.seen`, marks and places | by hand | they are never saved |
 | Notice a damaged copy | when a gateway found it | by the manifest's checksums, before anything is written |
 
-A restore that is killed leaves no `plant.key`, which is copied last, so nothing starts from it.
+A restore that is killed leaves `restore.unfinished`, so nothing starts from it, and the next one begins again.
+
+## What comes from where
+
+| what | from |
+|---|---|
+| Stores | the backup alone. At most one may go unused or be lacking, unless the backup itself lacks more |
+| Which gateways, devices and flows there are | the plant's files, as an edit of the newest lists that are known. Gateways that the backup lacks are gone for good |
+| Numbers, revoked names, keys and the certificates' end | the newest of the backup, a surviving state folder and this machine's records. None ever goes back |
+| Addresses | `--addresses`, or else a surviving state folder's, the lists', and then the backup's |
+| Boot counts | the highest that is known, with a margin |
+| What none of those knows | the operator, who is told which devices' files are new, and to repeat revocations from other machines |
 
 ## The trial
 

@@ -8,9 +8,11 @@
 #include "punctual/host/setup_file.hpp"
 #include "punctual/live/gateway/setup_watch.hpp"
 #include "punctual/live/provisioning/boot_counts.hpp"
+#include "punctual/live/provisioning/consult.hpp"
 #include "punctual/live/provisioning/gateway_setup.hpp"
 #include "punctual/live/provisioning/held_back.hpp"
 #include "punctual/live/provisioning/key_files.hpp"
+#include "punctual/live/provisioning/lists_in_force.hpp"
 #include "punctual/live/provisioning/original.hpp"
 #include "punctual/live/provisioning/plant_numbers.hpp"
 #include "punctual/live/provisioning/provision.hpp"
@@ -367,6 +369,16 @@ TEST_F(RestoredState, KnowsANameThatWasRevokedInAGatewaysFolderDuringARunThatWas
         ASSERT_LT(std::chrono::steady_clock::now(), end);
     restore();
     EXPECT_THAT(revoked_clients(state), testing::ElementsAre("dcs"));
+}
+
+TEST_F(RestoredState, ThatRecoversKeepsADeviceOutThatAControllerHasRevoked) {
+    Directory proposed = known_numbering(state).directory;
+    ++proposed.version;
+    ++proposed.devices.back().hardware;
+    note_in_force(state, proposed);
+    consult_gateways(state, {plant, addresses, {"GW-1", "GW-2", "GW-3"}, false, true});
+    again();
+    EXPECT_EQ(client::read_device_setup(state.device(proposed.devices.back().name)).device.hardware, 1);
 }
 
 TEST_F(RestoredState, RevokesAClientThatItHasNoFolderOf) {

@@ -3,9 +3,12 @@
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/complex_options.hpp"
 #include "punctual/cli/progress_bar.hpp"
+#include "punctual/core/membership.hpp"
+#include "punctual/live/backup/unfinished_restore.hpp"
 #include "punctual/live/provisioning/consult.hpp"
 #include "punctual/live/provisioning/founding.hpp"
 #include "punctual/live/provisioning/held_back.hpp"
+#include "punctual/live/provisioning/left_stores.hpp"
 #include "punctual/live/provisioning/origin.hpp"
 #include "punctual/live/provisioning/provision.hpp"
 #include "punctual/live/provisioning/revoked_list.hpp"
@@ -49,7 +52,9 @@ private:
         const ComplexOptions areas(options_);
         const auto addresses = addresses_of_areas(areas.complex, addresses_);
         const auto never_ran = areas.devices(never_ran_);
-        if (recover_) throw BadInput("--recover is for one area: provision that area's folder by itself");
+        if (recover_)
+            throw BadInput(
+                "--recover is for one area: provision that area's folder by itself, with DIR/AREA for --state DIR");
         const auto states = state_ ? areas.states(*state_) : std::vector<live::Path>();
         const auto provision_area = [&](std::size_t area) {
             options_ = areas.runs[area].options;
@@ -63,9 +68,15 @@ private:
 
     ExitStatus provision_plant(Plant plant) {
         client::Addresses addresses = client::read_addresses(addresses_);
-        const live::StateLease lease(state_ ? live::StateFolder{*state_}
-                                            : live::usual_state_folder(options_.plant.folder));
+        const auto state = state_ ? live::StateFolder{*state_} : live::usual_state_folder(options_.plant.folder);
+        if (recover_ && !exists(state.root / live::numbering_file)) {
+            throw BadInput(fmt::format("--recover: {} holds no plant. Name the plant's own state folder with --state",
+                                       state.root.string()));
+        }
+        const live::StateLease lease(state);
         const net::Descriptor lock = live::lock_for_change(lease.folder());
+        live::refuse_unfinished_restore(lease.folder().root);
+        const auto asked_at = std::filesystem::file_time_type::clock::now();
         const live::Running running =
             live::consult_gateways(lease.folder(), {.loaded = plant, .addresses = addresses, .recover = recover_});
         for (const std::string& held : live::hold_back(lease.folder(), running, plant, addresses, recover_))
@@ -74,6 +85,9 @@ private:
         live::provision(lease.folder(), plant, addresses,
                         recover_ && running.gateways.empty() ? live::Stores::lost : live::Stores::kept, never_ran_);
         busy.reset();
+        live::set_left_stores_aside(lease.folder(), plant.directory, {running.gateways, asked_at});
+        if (recover_) live::doubt_left_stores(lease.folder(), plant.directory, {running.gateways, asked_at});
+        live::note_stores_left(lease.folder(), gateway_names(plant.directory));
         name_unseen_founders(lease.folder(), plant.directory);
         if (running.gateways.empty()) live::close_trial(lease.folder());
         live::note_origin(lease.folder(), options_.plant.folder);

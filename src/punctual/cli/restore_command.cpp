@@ -59,7 +59,9 @@ private:
         const std::string begun = to_the_second(restored.manifest.begun);
         fmt::print("{} has {} as of {}.\n", state, settings_.is_drill ? "a drill of the plant" : "the plant", begun);
         for (const auto& [gateway, why] : restored.manifest.missing)
-            fmt::print("The backup lacks the store of {}, which starts empty.\n", gateway);
+            fmt::print("The backup lacks the store of {}: {}\n", gateway, why);
+        for (const std::string& gateway : restored.unused_stores)
+            fmt::print("The plant no longer has {}, whose rows are on the other stores too.\n", gateway);
         if (!restored.edits.empty())
             fmt::print("The plant's files differ from its last lists:\n  {}\n", fmt::join(restored.edits, "\n  "));
         fmt::print(
@@ -68,12 +70,18 @@ private:
             fmt::print(
                 "Later revocations and renewals count only if they were made on this machine. Repeat any others.\n");
         }
+        if (!restored.new_device_files.empty()) {
+            fmt::print(
+                "Copy these from devices/ to any such device that has survived, and check your Modbus map, since rows "
+                "that are newer than the backup may have new numbers:\n  {}\n",
+                fmt::join(restored.new_device_files, "\n  "));
+        }
         if (restored.is_on_one_machine) {
             fmt::print("Start it with: punctual run {:?} --state {:?}\n", settings_.plant_folder.string(), state);
         } else {
             fmt::print(
                 "Copy each of gateways/NAME/ to an empty folder on its machine, and start it. Other parts that have "
-                "survived\nneed only addresses.toml, and only if the addresses have changed.\n");
+                "survived\nneed addresses.toml if the addresses have changed.\n");
         }
         return ExitStatus::ok;
     }

@@ -4,6 +4,7 @@
 
 #include "punctual/gateway/revocations.hpp"
 #include "punctual/live/gateway/restart.hpp"
+#include "punctual/live/provisioning/certificates_end.hpp"
 #include "punctual/live/provisioning/renewal_record.hpp"
 #include "punctual/live/provisioning/revoked_list.hpp"
 #include "punctual/plant/plant.hpp"
@@ -55,6 +56,11 @@ std::map<live::Path, net::CertificateFacts> Certificates::by_folder() const {
 
 void Certificates::reissue(const live::Path& folder, const net::Identity& holder) const {
     net::write_private_file(folder / client::credential_file, net::issue(authority(), holder, life_).pem);
+}
+
+void Certificates::note_end() const {
+    const live::Path gateway = state_.gateway(gateways_.requests().begin()->first);
+    live::note_certificates_end(state_, net::facts_of(credential_in(gateway)).expires);
 }
 
 bool Certificates::is_current(const live::Path& folder) const {
@@ -121,6 +127,7 @@ void Certificates::renew() {
     if (newest_authority(gateways_.ask()) > net::facts_of(authority()).authority)
         throw BadInput("this state folder is from before an unfinished `punctual renew authority`: run that again");
     for (const auto& [folder, facts] : by_folder()) reissue(folder, facts.holder);
+    note_end();
     require_done(await({}), false, "");
 }
 
@@ -193,6 +200,7 @@ std::set<std::string> Certificates::renew_authority(Retirement retirement) {
     begin_or_resume(retirement.stolen);
     Laggards shut_out = net::trusts_former_authority(authority()) ? hand_out(retirement.force) : Laggards{};
     shut_out.all.merge(retire_former(retirement, shut_out.gateways).all);
+    note_end();
     close_renewal(state_);
     return shut_out.all;
 }

@@ -44,6 +44,7 @@ private:
     [[nodiscard]] net::Credential authority() const { return {net::read_file(state_.authority())}; }
     /// Throws BadInput if the gateways take what is issued now for expired.
     void require_right_date() const;
+    void note_end() const;
     void reissue(const live::Path& folder, const net::Identity& holder) const;
     /// Whether the folder's credential is one that the authority would issue now. It may have been copied already.
     [[nodiscard]] bool is_current(const live::Path& folder) const;

@@ -4,6 +4,7 @@
 
 #include "punctual/live/gateway/store_sender.hpp"
 #include "punctual/live/provisioning/consult.hpp"
+#include "punctual/live/provisioning/left_stores.hpp"
 #include "punctual/net/dialer.hpp"
 #include "punctual/store/sqlite_disk.hpp"
 
@@ -130,8 +131,14 @@ std::map<std::string, std::string> fetch_stores(const StateFolder& state, const 
     std::map<std::string, std::string> missing;
     for (const auto& [name, fetch] : fetches) {
         std::string failure = fetch.failure();
-        if (!failure.empty() && local.contains(name))
+        if (!failure.empty() && local.contains(name)) {
             failure = copy_local_store(state.gateway(name) / disk_folder, copy.gateway(name) / disk_folder);
+            if (failure.empty() && may_have_left_store(state, name)) {
+                failure =
+                    fetch.failure() +
+                    ". In its place is the one in the state folder, which is old if the gateway has run from a copy";
+            }
+        }
         if (!failure.empty()) missing[name] = failure;
     }
     return missing;

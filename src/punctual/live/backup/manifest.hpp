@@ -33,7 +33,7 @@ public:
     ~Draft();
 
     /// The folder must be absent or empty, and is left so.
-    void add(const Path& folder) { folders_[folder] = exists(folder); }
+    void add(const Path& folder) { folders_.emplace(folder, exists(folder)); }
     void keep() { folders_.clear(); }
 
 private:

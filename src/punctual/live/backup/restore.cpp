@@ -10,6 +10,7 @@
 #include "punctual/host/boot_counter_file.hpp"
 #include "punctual/host/setup_file.hpp"
 #include "punctual/live/backup/backup.hpp"
+#include "punctual/live/backup/unfinished_restore.hpp"
 #include "punctual/live/gateway/restored_file.hpp"
 #include "punctual/live/provisioning/consult.hpp"
 #include "punctual/live/provisioning/founding.hpp"
@@ -21,6 +22,7 @@
 #include "punctual/live/provisioning/revoked_list.hpp"
 #include "punctual/live/provisioning/running_elsewhere.hpp"
 #include "punctual/live/provisioning/started_settings.hpp"
+#include "punctual/plant/words.hpp"
 #include "punctual/store/sqlite_disk.hpp"
 #include "punctual/wire/difference.hpp"
 
@@ -50,6 +52,32 @@ void copy_part(const RestoreSettings& settings, const Manifest& manifest, const 
     }
 }
 
+/// The names of the gateways whose stores the backup has, by their folded names.
+std::map<std::string, std::string> saved_stores(const Manifest& manifest) {
+    std::map<std::string, std::string> names;
+    for (const auto& [file, crc] : manifest.files) {
+        const Path inner = Path(file).lexically_relative(StateFolder{state_in_backup}.gateways());
+        const std::vector<std::string> steps(inner.begin(), inner.end());
+        if (steps.size() > 2 && steps[0] != ".." && steps[1] == disk_folder) names[folded(steps[0])] = steps[0];
+    }
+    return names;
+}
+
+/// Gives the backup's stores that none of these gateways gets. Every row is on two, so one can be done without.
+std::vector<std::string> unused_stores(const Manifest& manifest, const Directory& lists) {
+    std::map<std::string, std::string> stores = saved_stores(manifest);
+    for (const std::string& gateway : gateway_names(lists)) stores.erase(folded(gateway));
+    std::set<std::string> lacking;
+    std::vector<std::string> unused;
+    for (const auto& [key, gateway] : stores) lacking.insert(unused.emplace_back(gateway));
+    for (const auto& [gateway, why] : manifest.missing) lacking.insert(gateway);
+    if (unused.empty() || lacking.size() < 2) return unused;
+    throw BadInput(fmt::format(
+        "the plant's devices.csv lacks {}, whose stores in the backup may have the only copies of some rows. Restore "
+        "into a new folder for the plant, which gets the backup's files, and then `apply` your later changes",
+        fmt::join(unused, ", ")));
+}
+
 /// A state folder that has outlived its gateways knows more than the backup's.
 void add_stores(const RestoreSettings& settings, const Manifest& manifest, const StateFolder& state, Draft& draft) {
     const StateFolder saved{settings.backup / state_in_backup};
@@ -61,7 +89,12 @@ void add_stores(const RestoreSettings& settings, const Manifest& manifest, const
     }
     // The gateways may have moved since the backup.
     refuse_running_plant(state, settings);
-    for (const std::string& gateway : gateway_names(known_numbering(state).directory)) {
+    std::map<std::string, std::string> gateways;
+    for (const Directory& lists :
+         {known_numbering(state).directory, load_plant(settings.plant_folder, started_overrides(state)).directory}) {
+        for (const std::string& gateway : gateway_names(lists)) gateways.emplace(folded(gateway), gateway);
+    }
+    for (const auto& [key, gateway] : gateways) {
         const Path disk = state.gateway(gateway) / disk_folder;
         if (!is_absent_or_empty(disk)) {
             throw BadInput(
@@ -70,11 +103,15 @@ void add_stores(const RestoreSettings& settings, const Manifest& manifest, const
                             disk.string()));
         }
     }
-    for (const std::string& gateway : gateway_names(known_numbering(state).directory)) {
+    const std::map<std::string, std::string> stores = saved_stores(manifest);
+    for (const auto& [key, gateway] : gateways) {
         const Path disk = state.gateway(gateway) / disk_folder;
+        if (!exists(state.gateway(gateway))) draft.add(state.gateway(gateway));
         mark_as_copy(state.gateway(gateway));
         draft.add(disk);
-        copy_part(settings, manifest, StateFolder{state_in_backup}.gateway(gateway) / disk_folder, disk);
+        mark_unfinished(state.root, disk.lexically_relative(state.root), draft);
+        if (stores.contains(key))
+            copy_part(settings, manifest, StateFolder{state_in_backup}.gateway(stores.at(key)) / disk_folder, disk);
     }
 }
 
@@ -93,7 +130,7 @@ void raise_boot_counts(const StateFolder& state, const Directory& lists, Duratio
         for (const wire::BootCount& boot : boot_counts_in(read_contents(state.gateway(gateway) / disk_folder).notes))
             known[boot.node] = std::max(known[boot.node], boot.count);
     }
-    const std::uint64_t margin = boot_margin + std::max(age, 0us) / least_time_for_a_count;
+    const std::uint64_t margin = boot_counts_used_in(age);
     for (const DeviceEntry& node : lists.devices) {
         const Path folder = node.role == Role::gateway ? state.gateway(node.name) : state.devices();
         const Path counter = host::boot_counter_path(folder, node.address);
@@ -109,28 +146,63 @@ std::uint64_t stored_version(const StateFolder& state, const Directory& lists) {
     return newest;
 }
 
-/// Does what `run` does before it starts a plant that has been stopped.
-std::vector<std::string> provision_again(const StateFolder& state, const RestoreSettings& settings, Plant& plant) {
+/// Each gateway's last address that is known, for those that the plant is to have.
+client::Addresses former_addresses(const StateFolder& state, const StateFolder& saved, const Directory& known,
+                                   Directory lists) {
+    client::Addresses addresses{client::read_addresses(state.root / client::addresses_file).air};
+    lists.membership = known.membership;
+    follow_lists(addresses, lists, state);
+    follow_lists(addresses, lists, saved);
+    return addresses;
+}
+
+std::map<std::string, std::string> devices_files(const StateFolder& state, const Directory& lists) {
+    std::map<std::string, std::string> files;
+    for (const DeviceEntry& node : lists.devices) {
+        if (const Path file = state.device(node.name); node.role != Role::gateway && exists(file))
+            files[file.filename()] = net::read_file(file);
+    }
+    return files;
+}
+
+/// Does what `provision --recover` does, since the gateways that the backup lacks are gone for good.
+void provision_again(const RestoreSettings& settings, Plant& plant, Restored& restored) {
+    const StateFolder& state = restored.state;
     Numbering before = known_numbering(state);
     // A controller may have revoked a device since the backup. The stores have its earlier changes.
     if (const Directory seen = lists_seen_in_force(state);
         seen.version > std::max(before.directory.version, stored_version(state, before.directory)))
         save_numbering(state, before = catch_up(before, seen));
-    client::Addresses addresses =
-        settings.addresses.value_or(settings.is_drill ? free_loopback_ports(plant.directory)
-                                                      : client::read_addresses(state.root / client::addresses_file));
+    client::Addresses addresses = settings.addresses.value_or(
+        former_addresses(state, {settings.backup / state_in_backup}, before.directory, plant.directory));
     note_founded(state);
-    const Running running = consult_gateways(state, {plant, addresses, gateway_names(plant.directory), true});
-    std::vector<std::string> edits = hold_back(state, running, plant, addresses);
-    // A gateway that was held back has come with its real address.
+    const Running running = consult_gateways(state, {.loaded = plant,
+                                                     .addresses = addresses,
+                                                     .started_here = gateway_names(plant.directory),
+                                                     .restart = true,
+                                                     .recover = true});
+    restored.edits = hold_back(state, running, plant, addresses);
+    restored.unused_stores = unused_stores(restored.manifest, plant.directory);
     if (settings.is_drill && !settings.addresses) addresses = free_loopback_ports(plant.directory);
-    provision(state, plant, addresses);
+    auto former_files = devices_files(state, plant.directory);
+    provision(state, plant, addresses, Stores::lost);
     close_trial(state);
-    for (const Difference& edit : differences(before.directory, plant.directory)) edits.push_back(to_text(edit));
-    return edits;
+    for (const Difference& edit : differences(before.directory, plant.directory))
+        restored.edits.push_back(to_text(edit));
+    for (const auto& [file, text] : devices_files(state, plant.directory)) {
+        if (former_files[file] != text) restored.new_device_files.push_back(file);
+    }
 }
 
 }  // namespace
+
+std::uint64_t boot_counts_used_in(Duration age) { return boot_margin + std::max(age, 0us) / least_time_for_a_count; }
+
+void vouch_for(const StateFolder& state, const std::string& gateway, const std::string& what) {
+    const RestoredFile voucher{net::identity_of(access_with_authority(state).credential).name,
+                               fmt::format("{} at {}", what, to_the_second(net::utc_now()))};
+    net::write_private_file(state.gateway(gateway) / RestoredFile::name, host::setup_text(voucher));
+}
 
 Restored restore(const RestoreSettings& settings) {
     const Manifest manifest = open_backup(settings.backup);
@@ -139,18 +211,22 @@ Restored restore(const RestoreSettings& settings) {
         throw BadInput(fmt::format("{} is the backup of a drill: give --drill", settings.backup.string()));
     if (!settings.is_drill) refuse_running_plant(saved, settings);
     Draft draft;
+    undo_unfinished_restore(settings.plant_folder);
     if (is_absent_or_empty(settings.plant_folder)) {
         draft.add(settings.plant_folder);
+        mark_unfinished(settings.plant_folder, "", draft);
         copy_part(settings, manifest, plant_in_backup, settings.plant_folder);
+        mark_finished(settings.plant_folder);
     }
     const Path root = settings.state.value_or(usual_state_folder(settings.plant_folder).root);
-    const bool is_new = is_absent_or_empty(root);
-    if (is_new) draft.add(root);
+    if (is_absent_or_empty(root)) draft.add(root);
     const StateLease lease({root});
     const StateFolder& state = lease.folder();
     const net::Descriptor lock = lock_for_change(state);
-    if (is_new) {
-        // First, so that not even a restore that is cut short can pass for the real plant.
+    undo_unfinished_restore(state.root);
+    if (is_vacant(state.root)) {
+        draft.add(root);
+        mark_unfinished(state.root, "", draft);
         if (settings.is_drill) net::write_private_file(state.root / drill_file, "");
         copy_part(settings, manifest, state_in_backup, state.root);
     } else {
@@ -165,19 +241,19 @@ Restored restore(const RestoreSettings& settings) {
 
     const std::vector<std::string> overrides = started_overrides(state);
     Plant plant = load_plant(settings.plant_folder, overrides);
-    Restored restored{state, manifest, true, provision_again(state, settings, plant)};
+    Restored restored{state, manifest, true};
+    provision_again(settings, plant, restored);
     note_origin(state, settings.plant_folder);
     note_settings(state, settings.plant_folder, overrides, 0s);
     keep_revoked_copy(state);
     raise_boot_counts(state, plant.directory, net::utc_now() - manifest.begun);
-    const RestoredFile voucher{
-        net::identity_of(access_with_authority(state).credential).name,
-        fmt::format("{}the backup of {}, restored at {}", settings.is_drill ? "a drill with " : "",
-                    to_the_second(manifest.begun), to_the_second(net::utc_now()))};
+    const std::string what = fmt::format("{}the backup of {}, restored", settings.is_drill ? "a drill with " : "",
+                                         to_the_second(manifest.begun));
     for (const auto& [gateway, endpoint] : client::read_addresses(state.root / client::addresses_file).gateways) {
-        net::write_private_file(state.gateway(gateway) / RestoredFile::name, host::setup_text(voucher));
+        vouch_for(state, gateway, what);
         restored.is_on_one_machine &= endpoint.host == net::loopback;
     }
+    mark_finished(state.root);
     draft.keep();
     return restored;
 }

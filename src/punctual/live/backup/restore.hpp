@@ -20,10 +20,18 @@ struct Restored {
     bool is_on_one_machine = false;
     /// How the plant's files change the lists that the state folder had, and what they ask for in vain.
     std::vector<std::string> edits;
+    std::vector<std::string> unused_stores;     ///< Of the backup's gateways that the plant no longer has.
+    std::vector<std::string> new_device_files;  ///< A device that has survived may have other numbers than these.
 };
 
 /// Makes a state folder whose parts need only be started. Throws BadInput, having kept none of its work, if the backup
-/// is damaged, if anything would be overwritten, or if the plant still runs and this is no drill.
+/// is damaged, if anything would be overwritten, if rows of the backup would be left out, or if the plant still runs
+/// and this is no drill.
 Restored restore(const RestoreSettings& settings);
+
+/// More than any node uses in that time.
+std::uint64_t boot_counts_used_in(Duration age);
+/// Writes the gateway's `RestoredFile`. `what` is for the audit trail.
+void vouch_for(const StateFolder& state, const std::string& gateway, const std::string& what);
 
 }  // namespace punctual::live

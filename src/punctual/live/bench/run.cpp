@@ -7,6 +7,7 @@
 
 #include "punctual/core/membership.hpp"
 #include "punctual/host/log_line.hpp"
+#include "punctual/live/backup/unfinished_restore.hpp"
 #include "punctual/live/bench/parts.hpp"
 #include "punctual/live/bench/supervisor.hpp"
 #include "punctual/live/provisioning/boot_counts.hpp"
@@ -155,6 +156,7 @@ Report run_plant(const RunSettings& settings, Plant plant, const Scenario& scena
     const std::vector<std::string> absent = absent_gateways(settings, plant.directory);
     const StateLease lease = lease_for(settings);
     const StateFolder& state = lease.folder();
+    refuse_unfinished_restore(state.root);
     if (const std::string sign = runs_elsewhere(settings, state, plant.directory); !sign.empty())
         throw BadInput(fmt::format("this plant is running elsewhere: {}", sign));
     std::list<net::PortReservation> ports;

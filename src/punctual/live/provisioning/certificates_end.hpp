@@ -11,5 +11,7 @@ namespace punctual::live {
 void note_certificates_end(const StateFolder& state, UtcTime end);
 /// Below zero if the plant's certificates have expired.
 Duration life_of_new_certificate(const StateFolder& state);
+/// Whether a certificate with that end is from before the last renewal, so that a new one would last longer.
+bool has_missed_renewal(const StateFolder& state, UtcTime end);
 
 }  // namespace punctual::live

@@ -12,6 +12,8 @@
 #include "punctual/live/provisioning/certificates_end.hpp"
 #include "punctual/live/provisioning/disk_owner.hpp"
 #include "punctual/live/provisioning/founding.hpp"
+#include "punctual/live/provisioning/left_stores.hpp"
+#include "punctual/live/provisioning/lists_in_force.hpp"
 #include "punctual/live/provisioning/plant_numbers.hpp"
 #include "punctual/live/provisioning/provision.hpp"
 #include "punctual/live/provisioning/renewal_record.hpp"
@@ -43,6 +45,7 @@ void note_renewals(const StateFolder& state, const GatewayLists& lists) {
 
 void note_answers(const StateFolder& state, const GatewayLists& lists) {
     if (!lists.empty()) note_founded(state, lists.gateways());
+    note_stores_left(state, lists.gateways());
     note_renewals(state, lists);
     if (lists.revoked().empty()) return;
     add_revoked(state.root / revoked_file, lists.revoked());
@@ -74,7 +77,7 @@ Numbering learn(const StateFolder& state, const GatewayLists& lists) {
     return with_lists(known_numbering(state), lists);
 }
 
-Running consult_gateways(const StateFolder& state, const Provisioning& next) {
+Running consult_gateways(const StateFolder& state, const ProvisioningTask& next) {
     const Numbering known = known_numbering(state);
     if (known.directory.version == 0) return {};
     GatewayLists lists;
@@ -100,7 +103,11 @@ Running consult_gateways(const StateFolder& state, const Provisioning& next) {
     if (lists_may_change) {
         for (const std::string& name : local) lists.add(name, stored_lists(state.gateway(name)));
     }
-    const Numbering learnt = with_lists(known, lists);
+    Numbering learnt = with_lists(known, lists);
+    // A controller may have revoked a device, or used numbers, and no gateway is left to say so.
+    if (const Directory seen = lists_seen_in_force(state);
+        next.recover && !next.restart && seen.version > learnt.directory.version)
+        learnt = catch_up(learnt, seen);
     const Voters members = lists.members(known.directory);
     if (is_edit(next.loaded, learnt) && !lists.is_complete(members) && !next.recover && !is_new_plant(state)) {
         throw BadInput(fmt::format(

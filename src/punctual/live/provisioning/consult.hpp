@@ -16,7 +16,7 @@ std::set<std::string> local_gateways(const StateFolder& state);
 Numbering learn(const StateFolder& state, const GatewayLists& lists);
 
 /// What `provision` or `run` is about to do.
-struct Provisioning {
+struct ProvisioningTask {
     const Plant& loaded;  ///< As `load_plant` numbered it.
     const client::Addresses& addresses;
     /// The gateways that `run` starts from the state folder, whose disks are therefore the ones in it.
@@ -28,7 +28,7 @@ struct Provisioning {
 
 /// Call it before `provision`. Throws BadInput if the lists have been edited, the plant may have run, and too few
 /// gateways can be read to know every number and key that it has used.
-Running consult_gateways(const StateFolder& state, const Provisioning& next);
+Running consult_gateways(const StateFolder& state, const ProvisioningTask& next);
 
 /// Adds the names that the gateways in reach have revoked to the state folder.
 void learn_revoked(const StateFolder& state);

@@ -9,6 +9,7 @@
 #include "punctual/gateway/revocations.hpp"
 #include "punctual/host/boot_counter_file.hpp"
 #include "punctual/host/setup_file.hpp"
+#include "punctual/live/backup/unfinished_restore.hpp"
 #include "punctual/live/provisioning/certificates_end.hpp"
 #include "punctual/live/provisioning/device_files.hpp"
 #include "punctual/live/provisioning/founding.hpp"
@@ -128,8 +129,9 @@ void write_access(const StateFolder& state, const Path& folder, const net::Ident
     const net::Credential authority{net::read_file(state.authority())};
     if (fs::exists(file)) {
         const net::CertificateFacts facts = net::facts_of(net::Credential{net::read_file(file)});
-        const bool missed_renewal = facts.expires <= net::utc_now() && life_of_new_certificate(state) > 0s;
-        if (facts.holder == identity && facts.authority >= net::oldest_authority(authority) && !missed_renewal) return;
+        if (facts.holder == identity && facts.authority >= net::oldest_authority(authority) &&
+            !has_missed_renewal(state, facts.expires))
+            return;
     }
     net::write_private_file(file, net::issue(authority, identity, life_of_new_certificate(state)).pem);
 }
@@ -247,6 +249,7 @@ bool write_load_limits(const StateFolder& state, const Plant& plant) {
 }
 
 void require_provisioned(const StateFolder& state) {
+    refuse_unfinished_restore(state.root);
     if (fs::exists(state.authority())) return;
     throw BadInput(fmt::format("{} holds no plant's keys: run or provision the plant first", state.root.string()));
 }

@@ -1,0 +1,144 @@
+"""A backup is restored after the plant has changed, or by a restore that is killed."""
+import os
+import shutil
+import subprocess
+from collections.abc import Callable
+from pathlib import Path
+
+from live_plant import DEVICES, FLOWS, GATEWAYS, ServingTest, eventually
+from spread_plant import SpreadTest
+
+
+class AfterChanges(ServingTest):
+    def serials(self) -> set[int]:
+        return {row["serial"] for row in self.attempt("history", "PT-1.PV")}
+
+    def back_up(self) -> subprocess.Popen[str]:
+        run = self.run_plant()
+        self.saved = eventually(self.serials)
+        self.punctual("backup", "saved")
+        return run
+
+    def expect_saved_rows(self, plant: Path) -> None:
+        self.start("run", plant, "--state", self.state)
+        eventually(lambda: self.saved <= self.serials())
+        eventually(lambda: self.start("send", "PV-1.OUT", "1").wait() == 0)
+
+    def lose_disks(self) -> None:
+        for disk in self.state.glob("gateways/*/disk"):
+            shutil.rmtree(disk)
+
+    def replace_every_gateway(self, lose: Callable[[], None]) -> None:
+        run = self.back_up()
+        devices = self.plant / "devices.csv"
+        for name in GATEWAYS:
+            devices.write_text(devices.read_text().replace(f"{name},", f"{name}B,"))
+            self.punctual("apply", self.plant, "--watch", "6")
+        self.finish(run, interrupt=True)
+        lose()
+        self.assertIn("lacks GW-1, GW-2, GW-3",
+                      self.punctual("restore", "saved", self.plant, "--state", self.state, status=2))
+        self.punctual("restore", "saved", "former", "--state", self.state)
+        self.expect_saved_rows(self.scratch / "former")
+        self.punctual("history", "PT-1.PV", status=1)
+
+    def test_replaced_gateways_stores_come_back_into_the_state_folder(self) -> None:
+        self.replace_every_gateway(self.lose_disks)
+
+    def test_replaced_gateways_stores_come_back_into_a_new_state_folder(self) -> None:
+        self.replace_every_gateway(lambda: shutil.rmtree(self.state))
+
+    def test_a_backup_from_before_two_gateways_were_added_is_restored(self) -> None:
+        run = self.back_up()
+        for rows in "GW-4,gateway,9,9\n", "GW-4,gateway,9,9\nGW-5,gateway,2,9\n":
+            (self.plant / "devices.csv").write_text(DEVICES + rows)
+            self.punctual("apply", self.plant, "--watch", "6")
+        self.punctual("restore", "saved", "rehearsal", "--drill", "--state", "drill")
+        self.finish(run, interrupt=True)
+        shutil.rmtree(self.state)
+        self.punctual("restore", "saved", "former", "--state", self.state)
+        self.expect_saved_rows(self.scratch / "former")
+
+    def test_a_restore_names_the_devices_whose_flows_it_has_numbered(self) -> None:
+        self.finish(self.back_up(), interrupt=True)
+        shutil.rmtree(self.state)
+        (self.plant / "flows.csv").write_text(FLOWS + "PV-1.BYPASS,PV-1,down,250,500,0.9\n")
+        said = self.punctual("restore", "saved", self.plant, "--state", self.state)
+        self.assertIn("PV-1.device", said)
+        self.assertNotIn("PT-1.device", said)
+
+    def test_a_renewal_of_certificates_outlasts_a_restore(self) -> None:
+        run = self.back_up()
+        self.punctual("renew", "certificates", "--days", "1000")
+        self.finish(run, interrupt=True)
+        shutil.rmtree(self.state)
+        self.punctual("restore", "saved", self.plant, "--state", self.state)
+        for name in GATEWAYS:
+            self.call("openssl", "x509", "-checkend", str(999 * 86400), "-in",
+                      self.state / f"gateways/{name}/credential.pem")
+
+    def test_a_restore_that_is_killed_starts_nothing_and_can_be_run_again(self) -> None:
+        self.finish(self.back_up(), interrupt=True)
+        restore = "restore", self.scratch / "saved", self.plant, "--state", self.state
+        original = next((self.scratch / "home/punctual/originals").iterdir())
+        for lose, record in (self.lose_disks, self.state / "origin.txt"), (lambda: shutil.rmtree(self.state), original):
+            lose()
+            # Opening this record then blocks, which holds the restore up once it has copied the stores.
+            record.unlink()
+            os.mkfifo(record)
+            killed = self.start(*restore)
+            eventually(lambda: (self.state / "gateways/GW-3/disk/store.sqlite").exists())
+            killed.kill()
+            killed.wait()
+            record.unlink()
+            self.assertIn("has not finished", self.punctual("run", self.plant, "--state", self.state, status=2))
+            self.punctual(*restore)
+        self.expect_saved_rows(self.plant)
+
+
+class LeftStores(SpreadTest):
+    def restore_and_deploy(self) -> None:
+        self.spread()
+        self.punctual("backup", "saved")
+        self.stop_gateways(*GATEWAYS)
+        shutil.rmtree(self.machine("gateways"))
+        self.punctual("restore", "saved", self.plant, "--state", self.state)
+        shutil.copytree(self.state / "gateways", self.machine("gateways"))
+        for name in GATEWAYS:
+            self.start_gateway(name)
+        eventually(self.readings)
+
+    def test_a_restored_store_does_not_pass_for_that_of_a_gateway_that_is_off(self) -> None:
+        self.restore_and_deploy()
+        self.stop_gateways(*GATEWAYS)
+        self.assertIn("lacks the store of GW-3", self.punctual("backup", "later", status=1))
+
+    def test_nor_does_the_store_of_a_run_before_the_plant_was_deployed(self) -> None:
+        self.finish(self.run_plant(), interrupt=True)
+        self.provision()
+        self.assertIn("lacks the store of GW-3", self.punctual("backup", "saved", status=1))
+        self.finish(self.run_plant(), interrupt=True)
+        self.punctual("backup", "later")
+
+    def test_a_new_machine_gets_no_store_of_an_earlier_restore(self) -> None:
+        self.restore_and_deploy()
+        self.stop_gateways("GW-1")
+        self.punctual("provision", self.plant, "--addresses", "addresses.toml", "--state", self.state)
+        self.assertFalse({"disk", "restored"} & {path.name for path in (self.state / "gateways/GW-1").iterdir()})
+
+    def test_nor_of_a_run_before_the_plant_was_deployed(self) -> None:
+        self.finish(self.run_plant(), interrupt=True)
+        self.spread()
+        self.stop_gateways("GW-1")
+        self.punctual("provision", self.plant, "--addresses", "addresses.toml", "--state", self.state)
+        self.assertFalse(list(self.state.glob("gateways/*/disk")))
+
+    def test_the_stores_of_such_a_run_are_not_taken_for_whole_after_a_recovery(self) -> None:
+        self.finish(self.run_plant(), interrupt=True)
+        self.provision("--recover")
+        self.run_plant()
+        self.assertIn("put back", self.punctual("history", "PT-1.PV", status=1))
+
+    def test_a_recovery_founds_no_plant(self) -> None:
+        self.assertIn("holds no plant",
+                      self.punctual("provision", self.plant, "--addresses", self.write_addresses(), "--recover", status=2))
