@@ -20,6 +20,6 @@ This guards against mistakes only. Whoever has a drill has the plant's keys. A r
 
 ## The target
 
-`LivePlantOptions` settles it. A command that needs keys goes by PLANT, `--state` and `PUNCTUAL_STATE`, in that order. Failing those it takes the one real plant that runs, and `PUNCTUAL_ACCESS` can only veto that.
+`LivePlantOptions` settles it. A command that needs keys goes by PLANT, `--state` and `PUNCTUAL_STATE`, in that order. Failing those it takes the one real plant that runs, and `PUNCTUAL_ACCESS` can only veto that. While a drill runs too, only commands that change nothing do so: the first version sent a rehearsal's commands to the real plant.
 
 For revocations, treating every state folder under a complex's `--state` as an area was considered and dropped: a drill or a spare copy in there would become one. The client's own folder says where it was issued, and is checked against the areas that confirmed.

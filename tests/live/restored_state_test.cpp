@@ -381,6 +381,24 @@ TEST_F(RestoredState, ThatRecoversKeepsADeviceOutThatAControllerHasRevoked) {
     EXPECT_EQ(client::read_device_setup(state.device(proposed.devices.back().name)).device.hardware, 1);
 }
 
+TEST_F(RestoredState, DoesNotPutBackANameThatTheOperatorHasTakenOutOfTheCopy) {
+    const std::vector<DeviceEntry>& nodes = plant.directory.devices;
+    const Path names = outside_copy(state, "revoked", ".txt").value();
+    const Path counts = outside_copy(state, "boots", "").value();
+    advance_boot_counts(state, nodes);
+    revoke_client(state, "dcs");
+    keep_revoked_copy(state);
+    net::write_private_file(names, "");
+    const RecordWatch watch(state, nodes, 1ms);
+    // The watch has been round once by the time that it has taken up two counts.
+    for (const std::uint64_t count : {500, 600}) {
+        const std::string before = net::read_file(counts);
+        host::BootCounterFile(host::boot_counter_path(state.devices(), nodes.back().address)).write(count);
+        while (net::read_file(counts) == before) std::this_thread::yield();
+    }
+    EXPECT_EQ(net::read_file(names), "");
+}
+
 TEST_F(RestoredState, RevokesAClientThatItHasNoFolderOf) {
     add_client(state, "DCS-A", Permit::full());
     EXPECT_TRUE(revoke_client(state, "dcs-a"));

@@ -140,5 +140,5 @@ class LeftStores(SpreadTest):
         self.assertIn("put back", self.punctual("history", "PT-1.PV", status=1))
 
     def test_a_recovery_founds_no_plant(self) -> None:
-        self.assertIn("holds no plant",
-                      self.punctual("provision", self.plant, "--addresses", self.write_addresses(), "--recover", status=2))
+        addresses = "--addresses", self.write_addresses()
+        self.assertIn("holds no plant", self.punctual("provision", self.plant, *addresses, "--recover", status=2))

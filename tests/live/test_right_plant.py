@@ -25,6 +25,7 @@ class Twins(SpreadTest):
         self.assertFalse((self.state / "gateways/GW-1/disk").exists())
 
     def test_run_takes_no_gateway_from_another_machine_unasked(self) -> None:
+        self.finish(self.run_plant(), interrupt=True)
         # Another loopback address stands for that machine.
         addresses = self.scratch / self.write_addresses()
         addresses.write_text(addresses.read_text().replace('GW-2 = "127.0.0.1', 'GW-2 = "127.0.0.2'))
@@ -51,6 +52,10 @@ class Drills(LiveTest):
         self.punctual("backup", "rehearsal", "saved-drill")
         self.assertIn("backup of a drill", self.punctual("restore", "saved-drill", "again", status=2))
         self.punctual("restore", "saved-drill", "again", "--drill")
+        self.start("run", self.plant)
+        eventually(self.readings)
+        self.assertIn("a drill is running too", self.punctual("send", "PV-1.OUT", "1", status=2))
+        self.punctual("backup", "nightly")
 
     def copy_by_hand(self) -> Path:
         copy = Path(shutil.copytree(self.state, self.scratch / "copy", ignore=shutil.ignore_patterns("*.sock")))
@@ -83,6 +88,13 @@ class Areas(ComplexTest):
         self.assertIn("is not running: name", self.punctual("credential", "dcs", "--revoke", status=2))
         with mock.patch.dict(os.environ, PUNCTUAL_ACCESS=folder):
             self.assertIn("name the complex", self.punctual("credential", "dcs", "--revoke", status=2))
+
+    def test_an_area_that_has_never_run_keeps_no_reader_from_the_others(self) -> None:
+        self.run_areas("--without", "east:", until_heard=("north",))
+        self.assertTrue(self.readings(self.complex, "LT-9.PV"))
+        eventually(lambda: self.attempt("history", self.complex, "LT-9.PV"))
+        self.assertIn("east", self.punctual("history", self.complex, status=1))
+        self.assertIn("no such plant", self.punctual("history", self.complex, "east:", status=2))
 
     def test_run_starts_the_areas_that_a_killed_run_is_still_stopping(self) -> None:
         killed = self.run_areas()

@@ -34,6 +34,15 @@ TEST_F(PlantCopy, IsNotKeptUnlessItLoadsAsMeant) {
     EXPECT_TRUE(is_empty(out.path()));
 }
 
+TEST_F(PlantCopy, NamesATraceOutsideThePlantByItsLink) {
+    const ScratchFolder beside;
+    std::ofstream(beside.path() / "noise-2027.txt") << "-98\n";
+    fs::create_symlink("noise-2027.txt", beside.path() / "current.txt");
+    write("plant.toml", "[radio]\nnoise_trace = '" + (beside.path() / "current.txt").string() + "'\n");
+    copy_with_a_repeater();
+    EXPECT_EQ(load_plant(out.path()).radio.noise_trace.value_or("").filename(), "current.txt");
+}
+
 TEST_F(PlantCopy, KeepsALinkThatLeadsNowhereAndFollowsTheOthers) {
     fs::create_directory(folder / "notes");
     fs::create_symlink("gone.pdf", folder / "notes/drawing.pdf");

@@ -41,7 +41,7 @@ public:
 
 private:
     [[nodiscard]] ExitStatus save(const LivePlantOptions& plant, const live::Path& to) const {
-        const live::StateFolder state = plant.state();
+        const live::StateFolder state = plant.state(LivePlantOptions::Use::reading);
         const live::BackupReport report =
             back_up(state, plant.plant().value_or(origin_of(state)), to, mib_per_s_ * mebibyte);
         fmt::print("{} has the plant's files, its state folder and {} of {} gateways' stores: {:.1f} MiB.\n",

@@ -148,10 +148,10 @@ private:
         });
         if (const auto original = live::find_original(state)) {
             fmt::print(stderr,
-                       "This counts in {} too. If it is a rehearsal, take the name out of {} now, and make the empty "
-                       "file {}.\n",
-                       original->root.string(), live::outside_copy(state, "revoked", ".txt").value().string(),
-                       (state.root / live::drill_file).string());
+                       "This counts in {} too. If it is a rehearsal, make the empty file {}, and take the name out "
+                       "of {} now.\n",
+                       original->root.string(), (state.root / live::drill_file).string(),
+                       live::outside_copy(state, "revoked", ".txt").value().string());
         }
         if (!gateways.by_majority) {
             fmt::print(

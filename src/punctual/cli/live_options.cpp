@@ -51,6 +51,16 @@ client::Access operators_access(const live::StateFolder& state) {
     return access;
 }
 
+/// Whoever has started a drill may well mean that.
+void refuse_beside_drill(const live::StateFolder& real) {
+    const std::optional<live::StateFolder> drill = live::running_drill();
+    if (!drill) return;
+    throw BadInput(
+        fmt::format("a drill is running too; name the folder of a plant, or choose one with\n"
+                    "  --state {}  (the real plant)\n  --state {}  (the drill)",
+                    real.root.string(), drill->root.string()));
+}
+
 bool is_of_plant(const client::Access& access, const live::StateFolder& state) {
     return access.credential.is_drill == live::is_drill(state) && live::has_issued(state, access.credential);
 }
@@ -103,31 +113,34 @@ std::optional<std::filesystem::path> LivePlantOptions::plant() const {
     return names_plant() ? std::optional<std::filesystem::path>(words_.front()) : plant_;
 }
 
-live::StateFolder LivePlantOptions::state() const {
+live::StateFolder LivePlantOptions::state(Use use) const {
     if (access_ && !state_) {
         const live::StateFolder around{weakly_canonical(*access_ / "../..")};
         if (plant() && live::has_origin(around, plant().value())) return existing_state(around.root);
     }
     constexpr std::string_view advice =
         "name its state folder with --state. A client's folder lacks the keys that this command needs";
-    if (is_named() || !usual_access_) return find_state(advice);
+    if (is_named() || !usual_access_) return find_state(use, advice);
     if (is_complex(*usual_access_)) {
         throw BadInput(fmt::format("PUNCTUAL_ACCESS is {}, which need not have every area: name the complex, or {}",
                                    usual_access_->string(), advice));
     }
-    live::StateFolder running = find_state(advice);
+    live::StateFolder running = find_state(use, advice);
     if (is_of_plant(client::read_access(*usual_access_), running)) return running;
     throw BadInput(fmt::format("PUNCTUAL_ACCESS is {}, which is not of the plant that runs here: name a plant, or {}",
                                usual_access_->string(), advice));
 }
 
-live::StateFolder LivePlantOptions::find_state(std::string_view advice) const {
+live::StateFolder LivePlantOptions::find_state(Use use, std::string_view advice) const {
     if (state_) return existing_state(*state_);
     const auto& usual = usual_state_;
     const auto named = plant();
     if (named) refuse_complex(*named);
     if (!usual) {
-        if (const auto found = live::find_state_folder(named)) return *found;
+        if (const auto found = live::find_state_folder(named)) {
+            if (!named && use == Use::commanding) refuse_beside_drill(*found);
+            return *found;
+        }
         throw BadInput(fmt::format("no such plant is running: start one with `punctual run PLANT`, or {}", advice));
     }
     live::StateFolder folder = existing_state(*usual);
@@ -142,7 +155,7 @@ client::Access LivePlantOptions::access(Use use) const {
     if (plant()) refuse_complex(plant().value());
     if (access_) return read_and_warn(*access_);
     const auto& usual = usual_access_;
-    if (!usual) return operators_access(find_state("say where it is with --state or --access"));
+    if (!usual) return operators_access(find_state(use, "say where it is with --state or --access"));
     client::Access access = read_and_warn(*usual);
     if (!state_ && !plant()) return access;
     if (!state_ && !usual_state_ && !live::has_state_here(plant().value())) {
@@ -152,7 +165,7 @@ client::Access LivePlantOptions::access(Use use) const {
                         "out, or name the client's folder with --access",
                         usual->string(), plant().value().string()));
     }
-    const live::StateFolder named = state();
+    const live::StateFolder named = state(use);
     if (client::read_addresses(named.root / client::addresses_file).gateways == access.addresses.gateways &&
         is_of_plant(access, named))
         return access;
@@ -202,10 +215,18 @@ std::vector<client::AreaAccess> access_for(const std::vector<LiveArea>& areas, c
     std::set<std::optional<std::size_t>> named;
     for (const std::string& name : names) named.insert(split_name(names_of_areas(areas), name).area);
     std::vector<client::AreaAccess> found;
+    std::vector<std::string> troubles;
     for (std::size_t place = 0; place < areas.size(); ++place) {
-        if (named.empty() || named.contains(std::nullopt) || named.contains(place))
+        if (!named.empty() && !named.contains(std::nullopt) && !named.contains(place)) continue;
+        try {
             found.push_back(areas[place].access(use));
+        } catch (const BadInput& error) {
+            troubles.emplace_back(error.what());
+            found.push_back({areas[place].name, {.credential = net::issue(net::make_authority(), {"nobody"})}});
+        }
     }
+    if (!found.empty() && troubles.size() == found.size()) throw BadInput(troubles.front());
+    for (const std::string& trouble : troubles) fmt::print(stderr, "Warning: this goes on without {}\n", trouble);
     return found;
 }
 

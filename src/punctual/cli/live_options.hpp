@@ -12,6 +12,7 @@ struct LiveArea;
 /// stand in for the options, but never lead to another plant than the command line names.
 class LivePlantOptions {
 public:
+    /// A command that changes anything is `commanding`.
     enum class Use : std::uint8_t { reading, commanding };
 
     /// `name` and `help` describe the positional arguments that follow the optional PLANT.
@@ -39,7 +40,7 @@ public:
     /// False if `state` is merely that of the one plant that runs here.
     [[nodiscard]] bool is_named() const { return plant() || named_state(); }
     /// For a command that needs the plant's keys. A client's folder leads to them only while it lies among them.
-    [[nodiscard]] live::StateFolder state() const;
+    [[nodiscard]] live::StateFolder state(Use use = Use::commanding) const;
     [[nodiscard]] client::Access access(Use use) const;
 
     /// The complex that PLANT, the options or their variables name, if they do. The three calls above refuse one.
@@ -56,7 +57,7 @@ private:
     static std::optional<std::filesystem::path> from_environment(const char* variable);
     [[nodiscard]] bool names_plant() const;
     /// `advice` is the end of the error if there is none.
-    [[nodiscard]] live::StateFolder find_state(std::string_view advice) const;
+    [[nodiscard]] live::StateFolder find_state(Use use, std::string_view advice) const;
 
     std::optional<std::filesystem::path> plant_;
     std::string area_;
@@ -79,6 +80,8 @@ struct LiveArea {
 
 std::vector<std::string_view> names_of_areas(const std::vector<LiveArea>& areas);
 /// The access to each area that `names` may be in: all of them, unless every name has the form AREA:NAME.
+/// An area whose folder can't be used is named on standard error, and gets no gateways, like one that never answers.
+/// Throws BadInput if that is so of all.
 std::vector<client::AreaAccess> access_for(const std::vector<LiveArea>& areas, const std::vector<std::string>& names,
                                            LivePlantOptions::Use use);
 

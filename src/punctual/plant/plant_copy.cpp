@@ -53,7 +53,8 @@ void write_settings(const fs::path& from, const std::vector<std::string>& overri
     if (grown.radio.gateway_radios != given.radio.gateway_radios)
         set("gateway_radios", static_cast<std::int64_t>(grown.radio.gateway_radios));
     for (const auto& [key, trace] : {std::pair{"links", given.radio.links}, {"noise_trace", given.radio.noise_trace}}) {
-        if (trace && !is_within(*trace, from)) set(key, fs::canonical(*trace).string());
+        if (trace && !is_within(*trace, from))
+            set(key, (fs::canonical(trace->parent_path()) / trace->filename()).string());
     }
     if (settings != original) write_plant_toml(to, settings);
 }

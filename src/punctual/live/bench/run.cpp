@@ -144,10 +144,9 @@ std::string runs_elsewhere(const RunSettings& settings, const StateFolder& state
     if (settings.addresses || is_drill(state)) return {};
     // A machine that does not answer may only be out of reach.
     for (const auto& [name, endpoint] : client::read_addresses(file).gateways) {
-        if (!started.contains(name) || endpoint.host == net::loopback || fs::exists(state.gateway(name) / disk_folder))
-            continue;
-        return fmt::format("{} was provisioned for {}. To run it here instead, say where with --addresses", name,
-                           to_string(endpoint));
+        if (started.contains(name) && endpoint.host != net::loopback)
+            return fmt::format("{} was provisioned for {}. To run it here, say where with --addresses", name,
+                               to_string(endpoint));
     }
     return {};
 }

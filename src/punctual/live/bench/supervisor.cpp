@@ -82,7 +82,9 @@ private:
             [this](const std::string& text) { log_.say(text); });
         log_.say(fmt::format("{} is running in {} processes, with its state in {}", plant_.name,
                              cluster_.parts().size(), state_.root.string()));
-        if (!scripted) log_.say("try `punctual watch` in another terminal; Ctrl-C stops the plant");
+        const std::string named = is_drill(state_) ? fmt::format(" --state {:?}", state_.root.string()) : "";
+        if (!scripted)
+            log_.say(fmt::format("try `punctual watch{}` in another terminal; Ctrl-C stops the plant", named));
 
         std::optional<DeviceKeeper> keeper;
         if (!scripted) keeper.emplace(loop_, state_, plant_.directory, settings_, cluster_, *director_);

@@ -11,7 +11,7 @@ RecordWatch::RecordWatch(const StateFolder& state, const std::vector<DeviceEntry
           bool has_names = true;
           while (ended.wait_for(period) == std::future_status::timeout) {
               has_counts = follow_boot_counts(state, nodes, has_counts);
-              has_names = keep_revoked_copy(state, has_names);
+              has_names = follow_revoked_files(state, has_names);
           }
       })) {}
 

@@ -82,6 +82,34 @@ std::set<std::string> names_in(const std::string& text) {
     return names;
 }
 
+std::set<std::string> names_in_gateways_files(const StateFolder& state) {
+    std::set<std::string> names;
+    std::error_code none_yet;
+    for (const Path& gateway : fs::directory_iterator(state.gateways(), none_yet)) {
+        try {
+            names.merge(read_revoked(gateway / revoked_file));
+        } catch (const BadInput&) {
+            continue;  // That gateway says what is wrong with its list.
+        }
+    }
+    return names;
+}
+
+bool add_to_copy(const StateFolder& state, bool tells_of_failure, const auto& find_names) try {
+    const auto copy = record_to_write(state, "revoked", ".txt");
+    const std::set<std::string> names = find_names();
+    if (!copy || names.empty()) return true;
+    net::make_private_folder(copy->parent_path());
+    add_revoked(*copy, names);
+    return true;
+} catch (const std::runtime_error& error) {
+    if (tells_of_failure) {
+        fmt::print(stderr, "No copy of the revoked names is kept outside the state folder, so back that up again: {}\n",
+                   error.what());
+    }
+    return false;
+}
+
 }  // namespace
 
 std::set<std::string> read_revoked(const Path& file) { return names_in(text_of(file)); }
@@ -107,30 +135,21 @@ void add_revoked(const Path& file, const std::set<std::string>& names) {
 std::set<std::string> revoked_clients(const StateFolder& state) {
     std::set<std::string> names = read_revoked(state.root / revoked_file);
     if (const auto copy = record_to_read(state, "revoked", ".txt")) names.merge(read_revoked(*copy));
-    std::error_code none_yet;
-    for (const Path& gateway : fs::directory_iterator(state.gateways(), none_yet)) {
-        try {
-            names.merge(read_revoked(gateway / revoked_file));
-        } catch (const BadInput&) {
-            continue;  // That gateway says what is wrong with its list.
-        }
-    }
+    names.merge(names_in_gateways_files(state));
     return names;
 }
 
-bool keep_revoked_copy(const StateFolder& state, bool tells_of_failure) try {
-    const auto copy = record_to_write(state, "revoked", ".txt");
-    const std::set<std::string> names = revoked_clients(state);
-    if (!copy || names.empty()) return true;
-    net::make_private_folder(copy->parent_path());
-    add_revoked(*copy, names);
-    return true;
-} catch (const std::runtime_error& error) {
-    if (tells_of_failure) {
-        fmt::print(stderr, "No copy of the revoked names is kept outside the state folder, so back that up again: {}\n",
-                   error.what());
-    }
-    return false;
+void keep_revoked_copy(const StateFolder& state) {
+    add_to_copy(state, true, [&] { return revoked_clients(state); });
+}
+
+bool follow_revoked_files(const StateFolder& state, bool tells_of_failure) {
+    return add_to_copy(state, tells_of_failure, [&] {
+        std::set<std::string> names = names_in_gateways_files(state);
+        // A command has copied these, and the operator may have taken a rehearsal's out again.
+        for (const std::string& name : read_revoked(state.root / revoked_file)) names.erase(name);
+        return names;
+    });
 }
 
 }  // namespace punctual::live

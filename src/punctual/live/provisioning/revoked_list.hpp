@@ -17,7 +17,9 @@ void add_revoked(const Path& file, const std::set<std::string>& names);
 /// The state folder's names, with those of its copy and of its gateways' folders.
 std::set<std::string> revoked_clients(const StateFolder& state);
 
-/// Adds them all to the copy, or returns false and by default says on standard error why it can't.
-bool keep_revoked_copy(const StateFolder& state, bool tells_of_failure = true);
+/// Adds them all to the copy, or says on standard error that it can't.
+void keep_revoked_copy(const StateFolder& state);
+/// The same for the names that were written by hand into gateways' folders. Returns false if it has failed.
+bool follow_revoked_files(const StateFolder& state, bool tells_of_failure);
 
 }  // namespace punctual::live

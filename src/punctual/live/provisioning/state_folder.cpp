@@ -121,6 +121,13 @@ std::optional<StateFolder> find_state_folder(const std::optional<Path>& plant_fo
         fmt::join(running, "\n  --state ")));
 }
 
+std::optional<StateFolder> running_drill() {
+    for (const Path& folder : state_folders()) {
+        if (is_drill({folder}) && is_running(folder) == true) return StateFolder{folder};
+    }
+    return std::nullopt;
+}
+
 std::vector<StateFolder> lasting_state_folders() {
     std::vector<StateFolder> found;
     for (const Path& folder : state_folders()) {

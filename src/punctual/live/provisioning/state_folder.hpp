@@ -82,6 +82,8 @@ StateFolder usual_state_folder(const Path& plant_folder);
 /// given. Failing that, the usual state of `plant_folder`, whose parts may be running elsewhere. Throws BadInput if
 /// several are running. A drill is found only by its `plant_folder`.
 std::optional<StateFolder> find_state_folder(const std::optional<Path>& plant_folder);
+/// Any under $XDG_STATE_HOME/punctual.
+std::optional<StateFolder> running_drill();
 /// The plants' state folders under $XDG_STATE_HOME/punctual, but for those of drills and scenarios.
 std::vector<StateFolder> lasting_state_folders();
 /// Whether a `run` has that folder now.
