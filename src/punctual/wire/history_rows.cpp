@@ -110,7 +110,8 @@ void add_once(HistoryRows& rows, HistoryRow row) {
         if (row.kind != RowKind::arrival && row.payload.label.meaning == Meaning::unstated) *copy = std::move(row);
         return;
     }
-    const auto place = std::ranges::upper_bound(alike, row.at, {}, &HistoryRow::at);
+    const auto key = [](const HistoryRow& each) { return std::tie(each.at, each.text, each.uncertainty); };
+    const auto place = std::ranges::upper_bound(alike, key(row), {}, key);
     alike.insert(place, std::move(row));
 }
 

@@ -34,7 +34,8 @@ RowWindow::Rows& RowWindow::Flow::rows_of(RowKind kind) {
 
 bool RowWindow::Place::operator>(const Place& other) const {
     if (at != other.at) return at > other.at;
-    return std::pair(held->second.row.flow, held->first) > std::pair(other.held->second.row.flow, other.held->first);
+    const auto key = [](const HistoryRow& row) { return std::tie(row.flow, row.serial, row.text, row.uncertainty); };
+    return key(held->second.row) > key(other.held->second.row);
 }
 
 bool RowWindow::is_asked_for(const HistoryRow& row) const {
