@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/bench.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::controller_test {
 namespace {
@@ -83,6 +84,32 @@ TEST_F(FeedTest, ALateCopyIsNotGivenThoughTheFirstIsOutOfReach) {
     store({1, 2}, 1, {1});
     run_for(10s);
     EXPECT_THAT(followed, ElementsAre(1));
+}
+
+TEST_F(FeedTest, KnownIssueACopyThatComesMuchLaterIsGivenAgainIfTheFirstIsOutOfReach) {
+    store({0}, 0, {1});
+    follow_anew();
+    run_for(15s);
+    gateways[0].running = false;
+    store({1, 2}, 1, {1});
+    run_for(10s);
+    expect_known_issue(followed.size(), {.right = testing::Eq(1U), .at_worst = testing::Le(2U)});
+}
+
+TEST_F(FeedTest, KnownIssueAFollowerNeverCorrectsAnUnknownOutcome) {
+    const auto store_as = [this](std::uint64_t batch, RowKind kind) {
+        for (FakeGateway& gateway : gateways) gateway.batches[batch] = {{valve, kind, 1, start + 1s}};
+    };
+    std::optional<std::uint8_t> outcome;
+    store_as(0, RowKind::carried);
+    seat.controller.scan_history({.follows = true}, [&](const HistoryPage& page) {
+        if (!page.rows.empty()) outcome = page.rows.back().code;
+    });
+    run_for(10s);
+    store_as(1, RowKind::arrival);
+    run_for(10s);
+    expect_known_issue(outcome.value(), {.right = testing::Eq(number(CommandOutcome::confirmed)),
+                                         .at_worst = testing::Eq(number(CommandOutcome::unknown))});
 }
 
 TEST_F(FeedTest, TheCursorMovesWhileNoRowComes) {

@@ -28,6 +28,46 @@ TEST(RowWindow, GivesASilenceOnceThoughTwoGatewaysWroteItWithOneSerial) {
     EXPECT_EQ(page.rows.back().code, number(FlowState::degraded));
 }
 
+TEST(RowWindow, GivesACommandWhoseReceiptsHaveTwoDoubtfulDatesFarApart) {
+    const HistoryScan scan;
+    const Directory lists;
+    NumberSet valves;
+    valves.add(0);
+    RowWindow window(scan, lists, valves);
+    const auto receipt = [](Duration at, const std::string& shifts) {
+        return HistoryRow{.serial = 7, .at = UtcTime(at), .code = wire::after_clock_step, .text = shifts};
+    };
+    using enum RowWindow::Standing;
+    window.add_at(UtcTime(200s), receipt(100s, "99 101 "), given);
+    window.add(receipt(200s, "-101 -99 "), due);
+    window.add({.kind = RowKind::command, .serial = 7, .at = UtcTime(200s + 1ms)}, due);
+
+    HistoryPage page;
+    window.take(UtcTime(300s), UtcTime(300s), page);
+    ASSERT_EQ(page.rows.size(), 1U);
+    EXPECT_EQ(page.rows[0].at, UtcTime(200s + 1ms));
+}
+
+TEST(RowWindow, GivesTheSameOneOfTwoSilencesWhicheverComesFirst) {
+    const HistoryScan scan{.kind = RowKind::status};
+    const Directory lists;
+    const NumberSet valves;
+    for (const std::string_view order : {"ab", "ba"}) {
+        RowWindow window(scan, lists, valves);
+        wire::HistoryRows merged;
+        for (const char name : order) {
+            const HistoryRow row{
+                .kind = RowKind::status, .uncertainty = 2s, .code = number(FlowState::degraded), .text = {name}};
+            window.add(row, RowWindow::Standing::due);
+            add_once(merged, row);
+        }
+        HistoryPage page;
+        window.take(UtcTime(60s), UtcTime(60s), page);
+        EXPECT_EQ(page.rows.at(0).text, "a");
+        EXPECT_EQ(merged[0].at(0).text, "a");
+    }
+}
+
 TEST(RowWindow, NamesEveryFlowThatLacksRows) {
     const HistoryScan scan;
     const Directory lists{.flows = {{"PV-1", "", {FlowId{1}}}, {"PV-2", "", {FlowId{2}}}}};

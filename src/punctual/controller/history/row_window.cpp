@@ -12,11 +12,6 @@ bool is_misdated(const HistoryRow& row) { return !RowWindow::distant_dates(row).
 
 bool is_far(const HistoryRow& one, const HistoryRow& other) { return abs(one.at - other.at) > RowWindow::reach; }
 
-/// See `gives_way`.
-bool ignores(const HistoryRow& row, const HistoryRow& other) {
-    return is_misdated(other) && !is_misdated(row) && is_far(row, other);
-}
-
 /// A page may be of many flows, so the reason names the flow.
 HistoryGap named_gap(const HistoryRow& dropped, const Directory& lists) {
     HistoryGap gap = gap_of(dropped);
@@ -60,6 +55,13 @@ std::vector<wire::TimeSpan> RowWindow::distant_dates(const HistoryRow& row) {
 
 bool RowWindow::gives_way(const HistoryRow& row, const HistoryRow& other) const {
     return is_misdated(row) && !is_misdated(other) && is_far(row, other) && is_asked_for(other);
+}
+
+bool RowWindow::ignores(const HistoryRow& row, const HistoryRow& other, const Rows& rows) const {
+    if (!is_far(row, other) || !is_misdated(other)) return false;
+    const auto [first, last] = rows.equal_range(row.serial);
+    return !is_misdated(row) ||
+           std::any_of(first, last, [&](const auto& third) { return gives_way(other, third.second.row); });
 }
 
 void RowWindow::add(HistoryRow row, Standing standing) {
@@ -135,7 +137,7 @@ void RowWindow::give(const Place& place, UtcTime settled, HistoryPage& page) {
     const auto [first, last] = rows.equal_range(row.serial);
     for (auto each = first; each != last; ++each) {
         const auto& [other, standing] = each->second;
-        if (ignores(row, other)) continue;
+        if (ignores(row, other, rows)) continue;
         if ((standing == Standing::given && (is_message || wire::is_copy(row, other))) || gives_way(row, other)) return;
         // Two gateways' words on one silence can share a serial, and differ in their uncertainty.
         if (standing == Standing::given && row.kind == RowKind::status && is_needless_silence(row, other)) return;
@@ -159,7 +161,7 @@ void RowWindow::give_reading(const Place& place, HistoryPage& page) {
         const auto& [copy, standing] = each->second;
         if (each == place.held || !wire::is_copy(row, copy)) continue;
         code |= copy.code;
-        if (ignores(row, copy)) continue;
+        if (ignores(row, copy, flow.messages)) continue;
         if (standing == Standing::given || gives_way(row, copy)) return;
     }
     if (!flow.admissions) {
@@ -179,7 +181,7 @@ void RowWindow::give_command(const Place& place, UtcTime settled) {
     bool row_is_given = false;
     for (auto [each, last] = place.flow->messages.equal_range(row.serial); each != last; ++each) {
         const auto& [other, standing] = each->second;
-        if (ignores(row, other)) continue;
+        if (ignores(row, other, place.flow->messages)) continue;
         if (gives_way(row, other)) return;
         add_once(merged, other);
         group_is_given |= standing == Standing::given;
