@@ -239,7 +239,7 @@ TEST_F(Start, ShowsAValvesLastCommandAsStaleAndDoesNotSendItAgain) {
     start();
     EXPECT_TRUE(plant.commands.empty());
     plant.open(control_valve);
-    ASSERT_EQ(image.command({{control_valve, half_open}}, {plant.time, plant.time, 1}), ProcessImage::Dispatch::sent);
+    ASSERT_EQ(image.writes().command({{control_valve, half_open}}, {plant.time, plant.time, 1}), Dispatch::sent);
     EXPECT_THAT(sample(control_valve), FieldsAre(ElementsAre(50), Quality::stale, 600ms));
 }
 

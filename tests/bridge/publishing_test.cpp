@@ -118,7 +118,7 @@ TEST(ProcessImage, AValveThatIsWrittenAtItsPeriodIsNeverStaleThoughItsReceiptsCo
     port.enter(FlowState::admitted);
     const Payload payload = image.format(valve)->pack(std::vector{5.0});
     for (std::size_t sent = 1; sent <= 12; ++sent) {
-        ASSERT_EQ(image.command({{valve, payload}}, {port.now(), port.now(), 1}), ProcessImage::Dispatch::sent);
+        ASSERT_EQ(image.writes().command({{valve, payload}}, {port.now(), port.now(), 1}), Dispatch::sent);
         if (sent % 3 == 0) {
             for (const std::size_t ago : {3, 2, 1}) port.confirm(sent - ago);
         }

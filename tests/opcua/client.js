@@ -7,6 +7,8 @@ const { OPCUACertificateManager } = require("node-opcua-certificate-manager");
 
 let client, session;
 let changes = [];
+let unanswered = 0;
+let begun;
 
 const plain = (data) => ({
   value: data.value.value,
@@ -45,6 +47,28 @@ const requests = {
     return plain(await session.read({ nodeId: idOf(node), attributeId: opcua.AttributeIds.Value }));
   },
 
+  async read_many({ node, count, times }) {
+    const nodes = Array(count).fill({ nodeId: idOf(node), attributeId: opcua.AttributeIds.Value });
+    await Promise.all(Array.from({ length: times }, () => session.read(nodes)));
+  },
+
+  // Sends a request, and leaves its answer to `end`.
+  async begin({ request }) {
+    unanswered += 1;
+    begun = requests[request.do](request)
+      .catch((error) => error.message)
+      .finally(() => (unanswered -= 1));
+    await new Promise((resolve) => setTimeout(resolve, 20));
+  },
+
+  async waits() {
+    return unanswered > 0;
+  },
+
+  async end() {
+    return begun;
+  },
+
   async write({ values }) {
     const writes = values.map(([node, dataType, value]) => ({
       nodeId: idOf(node),
@@ -54,9 +78,9 @@ const requests = {
     return (await session.write(writes)).map((status) => status.name);
   },
 
-  async subscribe({ nodes, queue, deadband }) {
+  async subscribe({ nodes, queue, deadband, interval = 100 }) {
     const subscription = await session.createSubscription2({
-      requestedPublishingInterval: 100,
+      requestedPublishingInterval: interval,
       publishingEnabled: true,
     });
     const filter = new opcua.DataChangeFilter({
@@ -70,6 +94,7 @@ const requests = {
       opcua.TimestampsToReturn.Both,
     );
     items.on("changed", (item, data, place) => changes.push({ node: nodes[place], ...plain(data) }));
+    return { interval: subscription.publishingInterval, queue: items.monitoredItems[0].result.revisedQueueSize };
   },
 
   async changes() {

@@ -1,11 +1,13 @@
 """What a caller of `punctual opcua` may do goes by the certificate that it has proved, and its credential now."""
 import json
 import shutil
+import time
+from collections.abc import Callable
 from pathlib import Path
 
 from live_plant import eventually
 from opcua_client import PYTHON
-from test_opcua import FLOWS, SENT, ServerTest
+from test_opcua import FLOWS, SENT, ServerTest, is_shut_out
 
 UNKNOWN = "BadNodeIdUnknown"
 
@@ -48,6 +50,41 @@ class Rights(ServerTest):
             shutil.copytree(self.punctual("credential", name, *rights).strip(), self.folder / "trusted/dcs",
                             dirs_exist_ok=True)
             eventually(lambda: writes() == code)
+
+    def test_a_writer_keeps_its_valve_through_a_renewal(self) -> None:
+        self.run_plant()
+        server = self.serve()
+        client = self.caller("dcs", "--command")
+        renewed = self.scratch / "state/clients/dcs/credential.pem"
+        own = self.folder / "trusted/dcs/credential.pem"
+
+        def writes_until(done: Callable[[], bool]) -> None:
+            eventually(lambda: SENT in client("write", values=[["PV-1.OUT", "Float", 1]]) and done())
+
+        writes_until(lambda: True)
+        self.punctual("renew", "certificates")
+        writes_until(lambda: renewed.read_bytes() != own.read_bytes())
+        since = len(self.attempt("history", "--kind", "audit"))
+        Path(shutil.copy(renewed, own.with_suffix(".new"))).replace(own)
+        # The server reads its folder once a second.
+        until = time.monotonic() + 3
+        writes_until(lambda: time.monotonic() > until)
+        self.finish(server, interrupt=True)
+        self.assertNotIn("charge", [row["event"] for row in self.attempt("history", "--kind", "audit")[since:]])
+
+    def test_a_drills_folder_or_another_plants_lets_nobody_in(self) -> None:
+        self.run_plant()
+        self.serve()
+        client = self.caller("dcs", "--command")
+        (self.folder / "trusted/dcs/drill").touch()
+        eventually(lambda: is_shut_out(client))
+        other = self.scratch / "other"
+        self.start("run", self.plant, "--state", other)
+        eventually(lambda: self.readings("--state", other))
+        stranger = self.stranger("ann")
+        made = self.punctual("credential", "--state", other, "ann", "--command").strip()
+        stranger.give_certificate(Path(shutil.copytree(made, self.folder / "trusted/ann")))
+        self.assertRaisesRegex(ConnectionError, "BadCertificateUntrusted", stranger.connect, self.port)
 
     def test_a_caller_with_a_scope_sees_only_the_flows_that_are_in_it_now(self) -> None:
         self.run_plant()

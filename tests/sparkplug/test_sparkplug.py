@@ -212,3 +212,26 @@ class Sparkplug(ServingTest):
                          {f"operator for 127.0.0.1:{self.port}"})
         self.assertEqual(eventually(lambda: self.host.shows(VALVE, "fail_safe")).value, 0)
         eventually(lambda: bool(self.host.rows(VALVE)[-1].properties["condition"] == "fail_safe"))
+
+    def sent(self) -> list[float]:
+        return [row["value"] for row in self.attempt("history", "PV-1.OUT", "--kind", "commands") if row["outcome"]]
+
+    def test_each_write_is_sent_in_time_or_refused_with_its_reason(self) -> None:
+        bridge = self.start_bridge("--allow-writes")
+
+        def write(*values: float) -> None:
+            self.host.command(*({"name": VALVE, "type": "Float", "value": value} for value in values))
+
+        def pulses() -> bool:
+            write(1, 2)
+            return {1, 2} <= set(self.sent())
+
+        eventually(pulses)
+        bridge.send_signal(signal.SIGSTOP)
+        write(3)
+        time.sleep(0.3)
+        bridge.send_signal(signal.SIGCONT)
+        self.host.command(*({"name": f"no valve {number}", "type": "Float", "value": 1} for number in range(1, 8)))
+        eventually(lambda: "no valve 7" in self.refusals())
+        self.finish(bridge, interrupt=True)
+        self.assertNotIn(3, self.sent())

@@ -4,6 +4,7 @@
 #include <mosquitto.h>
 #include <mqtt_protocol.h>
 #include <openssl/ssl.h>
+#include <poll.h>
 
 #include <array>
 #include <asio/io_context.hpp>
@@ -251,6 +252,10 @@ void BrokerConnection::keep_up(const std::stop_token& stop) {
 }
 
 int BrokerConnection::take_turn() {
+    pollfd socket{.fd = mosquitto_socket(client_.get()), .events = POLLIN};
+    const auto* session = static_cast<const SSL*>(mosquitto_ssl_get(client_.get()));
+    const net::MachineTime before = net::machine_now();
+    if (poll(&socket, 1, 0) == 0 && (session == nullptr || SSL_pending(session) == 0)) empty_at_ = before;
     const int result = mosquitto_loop(client_.get(), turn_ms, 1);
     // After a reset in a TLS handshake it returns at once, until the keep-alive is over.
     if (!connected_) std::this_thread::sleep_for(5ms);
@@ -284,13 +289,13 @@ void BrokerConnection::set_callbacks() {
             if (count > 0 && *results >= MQTT_RC_UNSPECIFIED)
                 static_cast<BrokerConnection*>(owner)->handlers_.on_denied(mosquitto_reason_string(*results));
         });
-    mosquitto_message_callback_set(client_.get(),
-                                   [](mosquitto* /*client*/, void* owner, const mosquitto_message* message) {
-                                       const std::span bytes(static_cast<const char*>(message->payload),
-                                                             static_cast<std::size_t>(message->payloadlen));
-                                       static_cast<BrokerConnection*>(owner)->handlers_.on_message(
-                                           {message->topic, {bytes.begin(), bytes.end()}, message->retain});
-                                   });
+    mosquitto_message_callback_set(
+        client_.get(), [](mosquitto* /*client*/, void* owner, const mosquitto_message* message) {
+            const std::span bytes(static_cast<const char*>(message->payload),
+                                  static_cast<std::size_t>(message->payloadlen));
+            BrokerConnection& link = *static_cast<BrokerConnection*>(owner);
+            link.handlers_.on_message({message->topic, {bytes.begin(), bytes.end()}, message->retain}, link.empty_at_);
+        });
     // libmosquitto's errors say only that the check failed, and it frees the session that knows why before it returns.
     mosquitto_log_callback_set(client_.get(), [](mosquitto* client, void* owner, int level, const char* text) {
         for (const auto& [alert, refusal] : tls_refusals) {

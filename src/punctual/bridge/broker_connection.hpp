@@ -52,7 +52,9 @@ public:
         std::function<void()> on_sent = [] {};
         /// Every few milliseconds.
         std::function<void()> on_turn = [] {};
-        std::function<void(MqttMessage)> on_message = [](const MqttMessage& /*message*/) {};
+        /// This machine did not have the message before `came_after`.
+        std::function<void(MqttMessage, net::MachineTime came_after)> on_message =
+            [](const MqttMessage& /*message*/, net::MachineTime /*came_after*/) {};
         /// The broker has refused a subscription.
         std::function<void(std::string why)> on_denied = [](const std::string& /*why*/) {};
     };
@@ -98,6 +100,7 @@ private:
     std::atomic<int> short_connections_ = 0;   ///< How many in a row the broker has ended soon after accepting them.
     std::atomic<long> certificate_error_ = 0;  ///< OpenSSL's, since the last connection that was accepted.
     std::atomic<const char*> tls_refusal_ = nullptr;
+    net::MachineTime empty_at_ = net::machine_now();  ///< When the socket was last seen to have nothing to read.
     std::jthread thread_;
 };
 

@@ -4,17 +4,8 @@
 #include <utility>
 
 namespace punctual::bridge {
-namespace {
 
-/// A valve is given up this long after its watchdog must have fired.
-constexpr Duration release_delay = 2s;
-
-/// Any other valve stays closed. If open, it would be taken once its controller had gone, with nothing to send.
-bool is_available(const FlowStatus& valve) { return valve.in_charge || valve.vacant; }
-
-}  // namespace
-
-ProcessImage::ProcessImage(ControlPort& port, Holds holds) : port_(port), fits_(std::move(holds)) {
+ProcessImage::ProcessImage(ControlPort& port, Holds holds) : port_(port), fits_(std::move(holds)), writes_(port) {
     port.subscribe(*this);
     ProcessImage::on_directory(port.directory());
 }
@@ -43,19 +34,11 @@ void ProcessImage::on_reading(const Reading& reading) {
 
 void ProcessImage::on_command_result(const CommandResult& result) {
     Tag* tag = find(result.flow);
-    if (tag == nullptr) return;
-    if (result.outcome != CommandOutcome::confirmed) return tag->writes.on_unconfirmed(result.issued);
+    if (tag == nullptr || result.outcome != CommandOutcome::confirmed) return;
     // Receipts may overtake each other, and writes that were received together are issued at the same time.
     if (result.id < tag->confirmed) return;
     tag->confirmed = result.id;
     keep(*tag, result.payload, result.issued);
-}
-
-void ProcessImage::on_charge(FlowId flow, bool in_charge) {
-    if (in_charge || find(flow) == nullptr) return;
-    // Another controller may move it from now on, and only another write may take it back.
-    find(flow)->writes.on_unconfirmed(port_.now());
-    if (!port_.status(flow).in_charge && holds_.erase(flow) > 0) port_.close(flow);
 }
 
 void ProcessImage::on_status(const FlowStatus& status) {
@@ -147,52 +130,11 @@ Sample ProcessImage::sample(FlowId flow, Instant now) const {
     // may have failed safe too, though writes go on.
     const bool fresh = spec.direction == Direction::up ? age <= stale_after(spec)
                                                        : !tag.restored && age <= format(flow)->watchdog() &&
-                                                             tag.writes.kept_up_since(*tag.sent_after, spec, now);
+                                                             writes_.kept_up_since(flow, *tag.sent_after, now);
     if (const auto& last = valve.last_confirmed; !fresh && last && last->payload != tag.payload)
         return {sound_numbers(flow, last->payload), Quality::stale, now - last->obeyed + spec.deadline};
     const Quality quality = quality_of(values, fresh, tag.state);
     return {std::move(values.numbers), quality, age};
-}
-
-ProcessImage::Dispatch ProcessImage::command(const std::map<FlowId, Payload>& commands, const Reception& reception) {
-    const Instant now = port_.now();
-    const bool may_go = std::ranges::all_of(commands, [&](const auto& command) {
-        return is_available(port_.status(command.first)) &&
-               find(command.first)->writes.may_send(reception, format(command.first)->flow(), now);
-    });
-    const auto is_reachable = [this](const auto& command) { return port_.status(command.first).reachable; };
-    const bool can_go = may_go && std::ranges::all_of(commands, is_reachable);
-    if (may_go && !can_go && std::ranges::any_of(port_.gateways(), &GatewayStatus::restarts)) return Dispatch::waits;
-    bool in_charge = true;
-    for (const auto& [valve, payload] : commands) {
-        const FlowStatus status = port_.status(valve);
-        const Instant until = now + format(valve)->watchdog() + release_delay;
-        const bool repeated = std::exchange(find(valve)->written_until, until) > now;
-        // One refused write keeps the valve from nobody. Writes that go on keep a dead valve open, so that it is
-        // marked.
-        if (!can_go && !(repeated && !status.reachable && is_available(status))) continue;
-        holds_[valve] = until;
-        port_.open(valve);
-        in_charge = in_charge && status.in_charge;
-    }
-    if (!can_go) return Dispatch::refused;
-    if (!in_charge) return Dispatch::waits;
-
-    for (const auto& [valve, payload] : commands) {
-        find(valve)->writes.on_sent(reception, format(valve)->flow());
-        port_.send_for(reception.caller, valve, payload, reception.earliest);
-    }
-    return Dispatch::sent;
-}
-
-void ProcessImage::release_idle_valves() {
-    std::erase_if(holds_, [this](const auto& valve) {
-        const auto& [flow, until] = valve;
-        if (find(flow) == nullptr) return true;
-        if (port_.now() < until && is_available(port_.status(flow))) return false;
-        port_.close(flow);
-        return true;
-    });
 }
 
 }  // namespace punctual::bridge

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <map>
-
-#include "punctual/bridge/valve_writes.hpp"
+#include "punctual/bridge/write_dispatcher.hpp"
 #include "punctual/controller/control_port.hpp"
 #include "punctual/values/quality.hpp"
 
@@ -41,13 +39,7 @@ public:
     /// Takes history's last payload that is no fault, unless the flow has one.
     void restore_sound(FlowId flow, const Payload& payload);
 
-    enum class Dispatch : std::uint8_t { sent, refused, waits };
-    /// Sends all of a write's commands, or none. Their deadlines count from its reception. A write `waits` while a
-    /// vacant valve is being taken, or a gateway restarts: call again until it is sent or refused.
-    Dispatch command(const std::map<FlowId, Payload>& commands, const Reception& reception);
-    /// Gives up the valves that are no longer written to, or that were not granted, so that other controllers may have
-    /// them.
-    void release_idle_valves();
+    [[nodiscard]] WriteDispatcher& writes() { return writes_; }
 
 private:
     struct Restored {
@@ -63,14 +55,11 @@ private:
         std::optional<Instant> sent_after;
         std::optional<Restored> restored;  ///< Set while the payload is one from before the start.
         CommandId confirmed{};
-        ValveWrites writes;
-        Instant written_until = Instant::min();  ///< How long the last write would hold the valve.
     };
 
     void on_reading(const Reading& reading) override;
     void on_status(const FlowStatus& status) override;
     void on_command_result(const CommandResult& result) override;
-    void on_charge(FlowId flow, bool in_charge) override;
     void on_directory(const Directory& directory) override;
 
     void keep(Tag& tag, const Payload& payload, std::optional<Instant> sent_after) const;
@@ -83,8 +72,8 @@ private:
 
     ControlPort& port_;
     Holds fits_;
-    std::vector<Tag> tags_;            ///< By flow number.
-    std::map<FlowId, Instant> holds_;  ///< The valves that are open, and until when.
+    std::vector<Tag> tags_;  ///< By flow number.
+    WriteDispatcher writes_;
 };
 
 }  // namespace punctual::bridge

@@ -102,9 +102,9 @@ std::optional<Refusal> RegisterBank::write(RegisterPlace first, std::span<const 
             return Refusal::device_failure;
         }
     }
-    const ProcessImage::Dispatch dispatch = image_.command(commands, reception);
-    if (dispatch == ProcessImage::Dispatch::waits) return std::nullopt;
-    return dispatch == ProcessImage::Dispatch::sent ? Refusal::none : Refusal::path_unavailable;
+    const Dispatch dispatch = image_.writes().command(commands, reception);
+    if (dispatch == Dispatch::waits) return std::nullopt;
+    return dispatch == Dispatch::sent ? Refusal::none : Refusal::path_unavailable;
 }
 
 }  // namespace punctual::bridge

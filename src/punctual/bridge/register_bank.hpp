@@ -39,7 +39,7 @@ public:
     /// Sends one command to each valve that is written, or refuses and sends none. Nothing means that it is taking
     /// charge of a valve: ask again shortly.
     std::optional<Refusal> write(RegisterPlace first, std::span<const std::uint16_t> words, const Reception& reception);
-    void release_idle_valves() { image_.release_idle_valves(); }
+    void release_idle_valves() { image_.writes().release_idle_valves(); }
 
     [[nodiscard]] const RegisterLayout& layout() const { return *layout_; }
     [[nodiscard]] ProcessImage& image() { return image_; }

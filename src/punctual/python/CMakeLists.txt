@@ -13,8 +13,15 @@ pybind11_add_module(python_module NO_EXTRAS connection.cpp device.cpp inbox.cpp 
 target_link_libraries(python_module PRIVATE punctual_client)
 target_link_options(python_module PRIVATE LINKER:--exclude-libs,ALL)
 set_target_properties(python_module PROPERTIES OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY ${package})
+# The OPC UA server takes the bridges' rules for writes, without their libraries for Modbus and MQTT.
+pybind11_add_module(opcua_writes NO_EXTRAS caller_writes.cpp writes_module.cpp ../bridge/valve_writes.cpp
+                    ../bridge/write_dispatcher.cpp ../bridge/write_queue.cpp)
+target_link_libraries(opcua_writes PRIVATE punctual_client)
+target_link_options(opcua_writes PRIVATE LINKER:--exclude-libs,ALL)
+set_target_properties(opcua_writes PROPERTIES OUTPUT_NAME _writes LIBRARY_OUTPUT_DIRECTORY ${package}/opcua)
+add_dependencies(python_module opcua_writes)
 # Bindings only pass calls on, and compile far sooner so.
-set_source_files_properties(device.cpp module.cpp records.cpp PROPERTIES COMPILE_OPTIONS -O1)
+set_source_files_properties(device.cpp module.cpp records.cpp writes_module.cpp PROPERTIES COMPILE_OPTIONS -O1)
 set_source_files_properties(module.cpp PROPERTIES COMPILE_DEFINITIONS PUNCTUAL_VERSION="${PROJECT_VERSION}")
 
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.py *.pyi *.typed)
@@ -25,3 +32,4 @@ foreach(source IN LISTS sources)
 endforeach()
 
 install(TARGETS python_module DESTINATION lib/python3/dist-packages/punctual)
+install(TARGETS opcua_writes DESTINATION lib/python3/dist-packages/punctual/opcua)

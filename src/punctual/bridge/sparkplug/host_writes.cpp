@@ -20,18 +20,35 @@ std::optional<std::pair<FlowId, std::size_t>> HostWrites::target_of(const Write&
     return std::nullopt;
 }
 
-void HostWrites::refuse(FlowId valve, std::string_view why) {
-    refuse_(fmt::format("nothing was sent to {}: {}", shown(metrics_.at(valve).name()), why));
+void HostWrites::add(FlowId valve, const Written& written, const Reception& reception) {
+    const auto refuse = [this, name = metrics_.at(valve).name()](std::string_view why) {
+        refuse_(fmt::format("nothing was sent to {}: {}", shown(name), why));
+    };
+    const PayloadFormat& format = metrics_.at(valve).format();
+    std::vector<double> numbers;
+    for (const auto& [place, value] : written) {
+        if (value) numbers.push_back(*value);
+    }
+    if (numbers.size() != format.variables().size())
+        return refuse("one message must have a number for each of its values");
+    try {
+        queue_.add(valve, format.command(numbers), reception, [refuse](Dispatch end) {
+            if (end != Dispatch::sent) refuse(reason_of(end));
+        });
+    } catch (const std::invalid_argument& error) {
+        refuse(error.what());
+    }
 }
 
 void HostWrites::take(const HostCommand& command, UtcTime today, const Reception& reception) {
     const double age_ms = to_ms(today.time_since_epoch()) - static_cast<double>(command.unix_ms.value_or(0));
     if (std::abs(age_ms) > to_ms(oldest))
         return refuse_(fmt::format("a command's timestamp must be within {} s of this machine's clock", oldest / 1s));
-    std::map<FlowId, std::map<std::size_t, std::optional<double>>> written;
+    std::map<FlowId, Written> written;
     for (const Write& write : command.writes) {
         if (const auto target = target_of(write)) {
             const auto [valve, place] = *target;
+            if (written[valve].contains(place)) add(valve, std::exchange(written[valve], {}), reception);
             written[valve][place] = write.number(metrics_.at(valve).type_of(place));
         } else {
             refuse_(
@@ -39,34 +56,7 @@ void HostWrites::take(const HostCommand& command, UtcTime today, const Reception
                             write.name.empty() ? fmt::format("alias {}", write.alias.value_or(0)) : shown(write.name)));
         }
     }
-    for (const auto& [valve, by_place] : written) {
-        const PayloadFormat& format = metrics_.at(valve).format();
-        std::vector<double> numbers;
-        for (const auto& [place, value] : by_place) {
-            if (value) numbers.push_back(*value);
-        }
-        if (numbers.size() != format.variables().size()) {
-            refuse(valve, "one message must have a number for each of its values");
-            continue;
-        }
-        try {
-            waiting_[valve] = {format.command(numbers), reception};
-        } catch (const std::invalid_argument& error) {
-            refuse(valve, error.what());
-        }
-    }
-}
-
-bool HostWrites::send() {
-    std::erase_if(waiting_, [this](const auto& each) {
-        const auto& [valve, write] = each;
-        if (!metrics_.contains(valve)) return true;
-        const ProcessImage::Dispatch dispatch = image_.command({{valve, write.payload}}, write.reception);
-        if (dispatch == ProcessImage::Dispatch::refused)
-            refuse(valve, "another controller has it, or there was no way to it in time");
-        return dispatch != ProcessImage::Dispatch::waits;
-    });
-    return !waiting_.empty();
+    for (const auto& [valve, by_place] : written) add(valve, by_place, reception);
 }
 
 }  // namespace punctual::bridge::sparkplug

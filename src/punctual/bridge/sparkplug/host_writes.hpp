@@ -1,7 +1,7 @@
 #pragma once
 
-#include "punctual/bridge/process_image.hpp"
 #include "punctual/bridge/sparkplug/metrics.hpp"
+#include "punctual/bridge/write_queue.hpp"
 
 namespace punctual::bridge::sparkplug {
 
@@ -13,28 +13,25 @@ public:
     static constexpr Duration oldest = 2s;
 
     /// Sparkplug has no answer to a command, so `refuse` is told why one was not sent.
-    HostWrites(ProcessImage& image, const PlantMetrics& metrics, std::function<void(std::string why)> refuse)
-        : image_(image), metrics_(metrics), refuse_(std::move(refuse)) {}
+    HostWrites(WriteDispatcher& dispatcher, const PlantMetrics& metrics, std::function<void(std::string why)> refuse)
+        : queue_(dispatcher), metrics_(metrics), refuse_(std::move(refuse)) {}
 
-    /// Each valve is judged by itself. Call `send` next.
+    /// Each valve is judged by itself, and a value that comes again begins its next command. Call `send` next.
     void take(const HostCommand& command, UtcTime today, const Reception& reception);
     /// Returns whether a command waits for its valve. If so, call it again shortly.
-    bool send();
+    bool send() { return queue_.send(); }
 
 private:
-    struct Waiting {
-        Payload payload;
-        Reception reception;
-    };
+    /// A valve's numbers, by their place in a command.
+    using Written = std::map<std::size_t, std::optional<double>>;
 
     /// The valve and which of its values.
     [[nodiscard]] std::optional<std::pair<FlowId, std::size_t>> target_of(const Write& write) const;
-    void refuse(FlowId valve, std::string_view why);
+    void add(FlowId valve, const Written& written, const Reception& reception);
 
-    ProcessImage& image_;
+    WriteQueue queue_;
     const PlantMetrics& metrics_;
     std::function<void(std::string)> refuse_;
-    std::map<FlowId, Waiting> waiting_;
 };
 
 }  // namespace punctual::bridge::sparkplug

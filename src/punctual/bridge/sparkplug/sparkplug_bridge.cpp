@@ -14,8 +14,9 @@ namespace {
 /// How long the first birth waits for each flow's last value, and an exit for the broker.
 constexpr Duration short_wait = 1s;
 constexpr Duration saving_gap = 1s;
-/// Anyone on the broker may write, so the log and the gateways hear of only so many refusals a second.
-constexpr std::size_t most_refusals = 5;
+/// Anyone on the broker may write, so the log and the gateways hear of only so many kinds of refusal a second.
+/// The rest are counted.
+constexpr std::size_t most_refusals = 20;
 
 std::filesystem::path place_path(const client::Access& access, const BridgeOptions& options) {
     if (options.place_file) return *options.place_file;
@@ -56,11 +57,9 @@ SparkplugBridge::SparkplugBridge(net::Loop& loop, const client::Access& access, 
                          std::bind_front(&client::ControllerClient::ask_last_arrivals, &plant_),
                          std::bind_front(&client::ControllerClient::history_from, &plant_));
     node_.emplace(plant_, *image_, static_cast<NodeDriver&>(*this), options_.node_options, place.bookmark);
-    writes_.emplace(*image_, node_->metrics(), [this](std::string why) {
-        if (refusals_.size() < most_refusals) refusals_.insert(std::move(why));
-    });
+    writes_.emplace(image_->writes(), node_->metrics(), std::bind_front(&SparkplugBridge::refuse, this));
     upkeep_.emplace(loop, 250ms, [this] {
-        image_->release_idle_valves();
+        image_->writes().release_idle_valves();
         last_values_->poll();
         tell_news();
     });
@@ -77,6 +76,7 @@ void SparkplugBridge::finish() {
     node_->on_disconnected();
     broker_.reset();
     file_.finish({node_->bookmark(), next_session_});
+    tell_refusals();
     plant_.finish();
 }
 
@@ -107,10 +107,9 @@ BrokerConnection::Handlers SparkplugBridge::handlers() {
             if (plant_.now() >= kept_at_ + saving_gap) keep_place();
         });
     };
-    handlers.on_message = [this](MqttMessage message) {
-        loop_.post([this, message = std::move(message), received = host::machine_clock().now()] {
-            on_message(message, received);
-        });
+    handlers.on_message = [this](MqttMessage message, net::MachineTime came_after) {
+        const Reception reception{host::machine_clock().at(came_after), host::machine_clock().now(), 0, broker_name_};
+        loop_.post([this, message = std::move(message), reception] { on_message(message, reception); });
     };
     handlers.on_denied = [](const std::string& why) {
         host::log_line("the broker refuses a subscription, so hosts can't reach this bridge: " + why);
@@ -165,7 +164,7 @@ std::optional<FollowedPage> SparkplugBridge::next_page() {
     return page;
 }
 
-void SparkplugBridge::on_message(const MqttMessage& message, Instant received) {
+void SparkplugBridge::on_message(const MqttMessage& message, const Reception& reception) {
     if (message.topic != topic("NCMD")) {
         if (!node_->on_host_state(message.text))
             host::log_line(
@@ -173,7 +172,6 @@ void SparkplugBridge::on_message(const MqttMessage& message, Instant received) {
         return;
     }
     std::optional<HostCommand> command = decode_command(message.text);
-    const auto refuse = [this](std::string_view why) { refusals_.emplace(why); };
     if (!command) return refuse("a command is no Sparkplug payload");
     if (message.retained) return refuse("a command must not be retained");
     std::erase_if(command->writes, [this](const Write& write) {
@@ -184,7 +182,7 @@ void SparkplugBridge::on_message(const MqttMessage& message, Instant received) {
     if (command->writes.empty()) return;
     if (!options_.node_options.allow_writes) return refuse("hosts may not write without --allow-writes");
     if (!node_->is_born()) return refuse("hosts may not write before the node's birth");
-    writes_->take(*command, net::utc_now(), {received, received, 0, broker_name_});
+    writes_->take(*command, net::utc_now(), reception);
     send_writes();
 }
 
@@ -200,15 +198,24 @@ void SparkplugBridge::keep_place() {
     file_.keep({node_->bookmark(), next_session_});
 }
 
+void SparkplugBridge::refuse(std::string why) {
+    ++(refusals_.size() < most_refusals || refusals_.contains(why) ? refusals_[std::move(why)] : unnamed_refusals_);
+}
+
+void SparkplugBridge::tell_refusals() {
+    if (refusals_.empty()) return;
+    refusals_told_ = plant_.now();
+    for (const auto& [why, times] : std::exchange(refusals_, {})) {
+        host::log_line(times == 1 ? "refused: " + why : fmt::format("refused: {} ({} times)", why, times));
+        plant_.report_refusal(fmt::format("through the broker at {}: {}", broker_name_, why));
+    }
+    if (const int others = std::exchange(unnamed_refusals_, 0))
+        host::log_line(fmt::format("refused: {} more writes", others));
+}
+
 void SparkplugBridge::tell_news() {
     if (!batches_) return;
-    if (plant_.now() >= refusals_told_ + 1s && !refusals_.empty()) {
-        refusals_told_ = plant_.now();
-        for (const std::string& why : std::exchange(refusals_, {})) {
-            host::log_line("refused: " + why);
-            plant_.report_refusal(fmt::format("through the broker at {}: {}", broker_name_, why));
-        }
-    }
+    if (plant_.now() >= refusals_told_ + 1s) tell_refusals();
     const bool is_stalled = node_->unanswered_since().value_or(never) < plant_.now() - 2s;
     const bool is_well = node_->is_born() && !is_stalled && known_connection_;
     std::string news = fmt::format("online as {}/{}", options_.group, options_.node);

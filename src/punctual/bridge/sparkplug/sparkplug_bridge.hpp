@@ -1,7 +1,7 @@
 #pragma once
 
+#include <map>
 #include <mutex>
-#include <set>
 
 #include "punctual/bridge/broker_connection.hpp"
 #include "punctual/bridge/last_values.hpp"
@@ -48,9 +48,11 @@ private:
     /// Does `work` unless the connection that the node knows of has ended, and keeps the next from beginning meanwhile.
     void on_known_connection(const std::function<void()>& work);
     void on_up(std::uint64_t connection);
-    void on_message(const MqttMessage& message, Instant received);
+    void on_message(const MqttMessage& message, const Reception& reception);
+    void refuse(std::string why);
     void send_writes();
     void keep_place();
+    void tell_refusals();
     void tell_news();
 
     net::Loop& loop_;
@@ -71,7 +73,8 @@ private:
     std::uint8_t first_session_ = 0;
     std::uint8_t next_session_ = 0;
     Instant kept_at_ = Instant::min();
-    std::set<std::string> refusals_;  ///< Since the last news.
+    std::map<std::string, int> refusals_;  ///< How often each has been given since the last news.
+    int unnamed_refusals_ = 0;
     Instant refusals_told_ = Instant::min();
     std::string news_;
     std::string doubt_;

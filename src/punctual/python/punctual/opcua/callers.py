@@ -9,6 +9,8 @@ from asyncua.crypto import cert_gen
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
 
+from . import _writes
+
 CERTIFICATE_DAYS = 20 * 365
 MOST_REJECTED = 100
 
@@ -22,11 +24,20 @@ class Caller:
     name: str
     access: Path | None = None  # A client's folder. Without one, the caller only reads.
     credentials: tuple[bytes, ...] = ()  # With others in its folder, it is another caller.
+    holders: tuple[str, ...] = ()  # Their names and rights, which a renewal keeps.
+    objection: str = ""  # Why its folder won't do.
+
+    @property
+    def as_writer(self) -> tuple[object, ...]:
+        """A connection follows a renewed credential by itself, and keeps its valves."""
+        return self.access, self.holders
 
 
 class Folder:
-    def __init__(self, path: Path) -> None:
-        """Makes what the folder lacks."""
+    def __init__(self, path: Path, served: Path) -> None:
+        """Makes what the folder lacks. `served` is the server's own client's folder."""
+        self._served = served
+        self._checked: dict[Path, tuple[bool, Caller]] = {}
         self.key, self.certificate = path / "server.key", path / "server.der"
         self.trusted, self.rejected = path / "trusted", path / "rejected"
         for folder in path, self.trusted, self.rejected:
@@ -56,12 +67,23 @@ class Folder:
                 own = [] if file.parent == self.trusted else sorted(file.parent.glob("**/credential.pem"))
                 digests = tuple(hashlib.sha256(credential.read_bytes()).digest() for credential in own)
                 callers[load(content).public_bytes(Encoding.DER)] = (
-                    Caller(file.parent.name, file.parent, digests) if own else Caller(file.stem))
+                    self._caller_in(file.parent, digests) if own else Caller(file.stem))
             except (OSError, ValueError) as error:
                 if file not in self._unreadable:
                     say(f"{file} is ignored, since it can't be read as a certificate: {error}")
                 self._unreadable.add(file)
         self.callers = callers
+
+    def _caller_in(self, access: Path, digests: tuple[bytes, ...]) -> Caller:
+        is_drill = any(access.glob("**/drill"))
+        was_drill, caller = self._checked.get(access, (False, Caller("")))
+        if (was_drill, caller.credentials) != (is_drill, digests) or caller.objection:
+            try:
+                caller = Caller(access.name, access, digests, tuple(_writes.holders(str(access), str(self._served))))
+            except (ValueError, RuntimeError) as error:
+                caller = Caller(access.name, access, digests, objection=str(error))
+            self._checked[access] = is_drill, caller
+        return caller
 
     def find(self, chain: bytes) -> Caller | None:
         """A caller may send its issuers' certificates after its own."""

@@ -1,23 +1,102 @@
-"""One connection. Each of its requests is held against the certificate that its secure channel has proved."""
+"""One connection. Each of its requests is held against the certificate that its secure channel has proved.
+
+It is made on the thread of `front`, which alone decrypts and encrypts, and serves writes. The server's main loop
+serves all other requests.
+"""
+import asyncio
+import itertools
+import threading
+from collections.abc import Coroutine
+from concurrent.futures import Future
+from contextlib import closing
 from typing import TYPE_CHECKING, Any
 
 from asyncua import ua
 from asyncua.common.utils import ServiceError
 from asyncua.server.uaprocessor import UaProcessor
+from asyncua.ua.ua_binary import nodeid_from_binary, struct_to_binary
 
-from .session import Session
+from .callers import say
+from .session import RECEPTION, Session
+from .writes import Reception
 
 if TYPE_CHECKING:
     from .server import PlantServer
 
 CREATE = ua.NodeId(ua.ObjectIds.CreateSessionRequest_Encoding_DefaultBinary)
 ACTIVATE = ua.NodeId(ua.ObjectIds.ActivateSessionRequest_Encoding_DefaultBinary)
+WRITE = ua.NodeId(ua.ObjectIds.WriteRequest_Encoding_DefaultBinary)
+HISTORY = ua.NodeId(ua.ObjectIds.HistoryReadRequest_Encoding_DefaultBinary)
 Codes = ua.StatusCodes
 
 
 class Channel(UaProcessor):
     iserver: "PlantServer"
     session: Session | None
+    came_after = came_by = 0.0  # The request that is being taken in came between these.
+    _numbers = itertools.count(1)
+
+    def __init__(self, *arguments: Any) -> None:
+        super().__init__(*arguments)
+        self._number = next(self._numbers)
+        self._front = asyncio.get_running_loop()
+        self._front_thread = threading.current_thread()
+        self._unanswered: set[Future[None]] = set()
+        # Requests are served in their order, but those for history wait only for each other.
+        self._turn, self._history_turn = asyncio.Lock(), asyncio.Lock()
+
+    def has_part(self) -> bool:
+        """Whether a request has come in part."""
+        return bool(self._connection._incoming_parts)
+
+    async def process_message(self, seqhdr: Any, body: Any) -> bool:
+        if len(self._unanswered) >= self.iserver.max_pending_messages_per_connection:
+            say(f"{self.name[0]} is cut off, since it has too many requests that wait")
+            return False
+        typeid = nodeid_from_binary(body.copy())
+        answering = self._answer(seqhdr, body, Reception(self.came_after, self.came_by, self._number))
+        if typeid == WRITE and self.session and self.iserver.writer_of(self.session):
+            self._begin(answering, self._front)
+        else:
+            self._begin(_in_turn(self._history_turn if typeid == HISTORY else self._turn, answering), self.iserver.loop)
+        return True
+
+    async def close(self) -> None:
+        self._begin(_in_turn(self._turn, super().close()), self.iserver.loop)
+
+    def _begin(self, work: Coroutine[Any, Any, None], loop: asyncio.AbstractEventLoop) -> None:
+        end = asyncio.run_coroutine_threadsafe(work, loop)
+        self._unanswered.add(end)
+        end.add_done_callback(self._unanswered.discard)
+
+    async def _answer(self, seqhdr: Any, body: Any, reception: Reception) -> None:
+        RECEPTION.set(reception)
+        goes_on = False
+        try:
+            goes_on = await super().process_message(seqhdr, body)
+        except Exception as error:
+            say(f"{self.name[0]} is cut off, since its request can't be read: {error!r}")
+        if not goes_on:
+            self._front.call_soon_threadsafe(self._transport.close)
+
+    def send_response(self, requesthandle: int, seqhdr: Any, response: Any,
+                      msgtype: ua.MessageType = ua.MessageType.SecureMessage) -> None:
+        """An exception from here would end a subscription in silence."""
+        response.ResponseHeader.RequestHandle = requesthandle
+        try:
+            encoded = struct_to_binary(response)
+        except Exception as error:
+            say(f"a {type(response).__name__} for {self.name[0]} can't be encoded: {error!r}")
+            fault = ua.ServiceFault()
+            fault.ResponseHeader.ServiceResult = ua.StatusCode(Codes.BadEncodingError)
+            return self.send_response(requesthandle, seqhdr, fault)
+        if threading.current_thread() is self._front_thread:
+            return self._transmit(encoded, msgtype, seqhdr.RequestId)
+        self._front.call_soon_threadsafe(self._transmit, encoded, msgtype, seqhdr.RequestId)
+
+    def _transmit(self, encoded: bytes, kind: ua.MessageType, request: int) -> None:
+        if not self._transport.is_closing():
+            self._transport.write(self._connection.message_to_binary(encoded, kind, request))
 
     def _proved_certificate(self) -> bytes:
         """A channel without security keeps whatever certificate its caller names, and checks no signature."""
@@ -29,7 +108,7 @@ class Channel(UaProcessor):
             raise ServiceError(Codes.BadSecureChannelIdInvalid)
         if typeid == ACTIVATE:
             await self._admit(self.session or self.iserver.lookup_external_session(requesthdr.AuthenticationToken))
-        elif self.session and self.session.is_activated():
+        elif self.session and self.session.is_activated() and threading.current_thread() is not self._front_thread:
             await self.iserver.await_grant(self.session)
         goes_on: bool = await super()._process_message(typeid, requesthdr, seqhdr, body)
         if self.session and typeid == CREATE:
@@ -50,3 +129,9 @@ class Channel(UaProcessor):
 
     def _should_close_session_on_transport_loss(self) -> bool:
         return not (self.session and self.session.is_activated() and self.session.subscription_service.subscriptions)
+
+
+async def _in_turn(turn: asyncio.Lock, work: Coroutine[Any, Any, None]) -> None:
+    with closing(work):
+        async with turn:
+            await work

@@ -8,8 +8,10 @@ from contextlib import suppress
 from .._native import Reading
 from ..plant import Event, Plant
 from ..records import FailSafe, FlowStatus, PlantChange
+from ._writes import Position
 from .nodes import Nodes
 from .tags import NOTHING, Sample, Tag
+from .writes import sample_of
 
 TURN_S = 0.02
 # Once readings have waited this long, only each flow's latest is served.
@@ -22,8 +24,15 @@ class Feed:
         self._plant = plant
         self._nodes = nodes
         self._subscribed: set[str] = set()
-        self._waiting: deque[Event] = deque()
+        self._waiting: deque[Event | Position] = deque()
         self._failed_safe: set[str] = set()
+        self._late_readings = 0
+        self._serials: dict[str, int] = {}
+        self._doubted: set[str] = set()  # The flows whose next reading may follow one that this server has missed.
+
+    def show(self, position: Position) -> None:
+        """Any thread may call it."""
+        self._waiting.append(position)
 
     async def start(self) -> None:
         await self._follow_lists()
@@ -47,26 +56,44 @@ class Feed:
                 self._review_fail_safes()
                 await self._nodes.publish_codes()
 
-    async def _serve(self, events: list[Event], is_behind: bool) -> None:
+    async def _serve(self, events: list[Event | Position], is_behind: bool) -> None:
         latest = {event.flow: event for event in events if isinstance(event, Reading)} if is_behind else {}
-        skipped = set()
+        late_before, self._late_readings = self._late_readings, self._plant.late_readings
+        has_missed = is_behind or self._late_readings > late_before
         for event in events:
             if isinstance(event, PlantChange):
                 await self._follow_lists()
+            elif isinstance(event, Position):
+                await self._show(event)
             elif (tag := self._nodes.tags.get(getattr(event, "flow", ""))) is None:
                 continue
             elif isinstance(event, Reading):
-                if latest.get(tag.flow.name, event) is not event:
-                    skipped.add(tag.flow.name)
-                    continue
-                tag.sample = _sample_of(event, tag)
-                await self._nodes.publish(tag, tag.flow.name in skipped)
+                if latest.get(event.flow, event) is event:
+                    tag.sample = _sample_of(event, tag)
+                    await self._nodes.publish(tag, self._follows_loss(event, has_missed))
             elif isinstance(event, FlowStatus):
                 tag.status = event
-                await self._nodes.publish_status(tag)
+                await self._nodes.publish_properties(tag)
             elif isinstance(event, FailSafe) and self._has_failed_safe(event.flow):
                 self._failed_safe.add(event.flow)
                 tag.sample = Sample(event.values, event.time, "fail_safe")
+                await self._nodes.publish(tag)
+        if has_missed:
+            self._doubted = set(self._serials)
+
+    def _follows_loss(self, reading: Reading, has_missed: bool) -> bool:
+        """A gap in the serials is the radio's unless the server has missed readings since the flow's last one."""
+        is_doubted = has_missed or reading.flow in self._doubted
+        self._doubted.discard(reading.flow)
+        last, self._serials[reading.flow] = self._serials.get(reading.flow, reading.serial), reading.serial
+        return is_doubted and reading.serial > last + 1
+
+    async def _show(self, position: Position) -> None:
+        if tag := self._nodes.tags.get(f"{position.area}:{position.valve}" if position.area else position.valve):
+            sample = sample_of(position, tag)
+            # The valve may have failed safe since, or obeyed another caller.
+            if not (tag.sample.time and sample.time and tag.sample.time > sample.time):
+                tag.sample = sample
                 await self._nodes.publish(tag)
 
     async def _follow_lists(self) -> None:

@@ -23,11 +23,13 @@ class Grant:
     def __init__(self, caller: Caller, connect: Callable[[Path], Plant]) -> None:
         self.caller = caller
         self.is_given = caller.access is None
-        self.is_decided = self.is_given
+        self.is_decided = self.is_given or bool(caller.objection)
         self.asked_at = time.monotonic()
         self._shown: frozenset[Subject] = frozenset()
         self._closed = threading.Event()
-        if caller.access:
+        if caller.objection:
+            say(f"{caller.name} is turned away: {caller.objection}")
+        elif caller.access:
             threading.Thread(target=self._ask, args=(caller.access, connect)).start()
 
     def shows(self, subject: Subject) -> bool:
@@ -76,6 +78,9 @@ class Grants:
             self._grants[caller] = Grant(caller, self._connect)
         self._grants[caller].asked_at = time.monotonic()
         return self._grants[caller]
+
+    def find(self, caller: Caller) -> Grant | None:
+        return self._grants.get(caller)
 
     def close(self, idle_s: float = 0) -> None:
         """Closes the grants that nobody has asked for in so long."""

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from datetime import UTC, datetime, timedelta
 
 from asyncua import ua
+from asyncua.ua.ua_binary import struct_to_binary
 
 from .._native import RowKind
 from ..plant import Plant
@@ -12,8 +13,15 @@ from ..records import EPOCH, Flow, StoredValue, Variable, microseconds, utc
 from .tags import CODES, data_value
 
 PAGE_ROWS = 5000
+ANSWER_ROWS = 100_000
+HISTORY_DATA = ua.NodeId(ua.ObjectIds.HistoryData_Encoding_DefaultBinary)
 TICK = timedelta(microseconds=1)
 END_OF_TIME = datetime(9000, 1, 1, tzinfo=UTC)
+
+
+def page_rows(nodes: int) -> int:
+    """For each node of a request. A continuation point leads to the rest."""
+    return max(1, min(PAGE_ROWS, ANSWER_ROWS // nodes))
 
 
 def _given(time: datetime | None) -> datetime | None:
@@ -29,7 +37,8 @@ class Query:
         self._variable = variable
         self._is_incomplete = False
 
-    def answer(self, details: ua.ReadRawModifiedDetails, continuation: bytes | None) -> ua.HistoryReadResult:
+    def answer(self, details: ua.ReadRawModifiedDetails, continuation: bytes | None,
+               most_rows: int) -> ua.HistoryReadResult:
         start, end, wanted = _given(details.StartTime), _given(details.EndTime), details.NumValuesPerNode
         if [start, end, wanted or None].count(None) > 1:
             return ua.HistoryReadResult(ua.StatusCode(ua.StatusCodes.BadHistoryOperationInvalid))
@@ -40,7 +49,7 @@ class Query:
         first = start or end or EPOCH
         last = end if start else None
         is_forward = start is not None and (end is None or start <= end)
-        size = min(wanted or PAGE_ROWS, PAGE_ROWS)
+        size = min(wanted or most_rows, most_rows)
         if is_forward:
             rows, following = self._forward(first, max(last or END_OF_TIME, first + TICK), size, place or 0)
         else:
@@ -57,8 +66,9 @@ class Query:
             code = ua.StatusCodes.GoodNoData
         # With one time, the count says where the request ends.
         goes_on = following is not None and (last is not None or wanted > size)
-        return ua.HistoryReadResult(ua.StatusCode(code), struct.pack("<Q", following) if goes_on else None,
-                                    ua.HistoryData(values))
+        # Encoding takes long, so it is done here and not in the loop that serves readings.
+        data = ua.ExtensionObject(HISTORY_DATA, struct_to_binary(ua.HistoryData(values)))
+        return ua.HistoryReadResult(ua.StatusCode(code), struct.pack("<Q", following) if goes_on else None, data)
 
     def _rows(self, start: datetime, end: datetime, serial: int = 0) -> Iterator[StoredValue]:
         self._is_incomplete = False

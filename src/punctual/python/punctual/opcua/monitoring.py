@@ -3,6 +3,7 @@
 asyncua's own rule lets a deadband swallow a change of status, and lets a value creep through one unreported.
 Nor does it say when an item's queue has overflowed.
 """
+import math
 from collections.abc import Callable
 from dataclasses import replace
 from typing import Any
@@ -12,6 +13,7 @@ from asyncua.server.address_space import AddressSpace
 from asyncua.server.internal_subscription import InternalSubscription
 from asyncua.server.monitored_item_service import MonitoredItemService
 
+from .nodes import Nodes
 from .tags import OVERFLOW
 
 
@@ -21,7 +23,7 @@ def unknown_node() -> ua.DataValue:
 
 def is_news(last: ua.DataValue | None, value: ua.DataValue, wanted: Any) -> bool:
     """`last` is what was last reported, and `wanted` the item's filter. A deadband in percent counts as none."""
-    if last is None or (last.StatusCode.value ^ value.StatusCode.value) >> 16:
+    if last is None or value.StatusCode.value & OVERFLOW or (last.StatusCode.value ^ value.StatusCode.value) >> 16:
         return True
     trigger = getattr(wanted, "Trigger", ua.DataChangeTrigger.StatusValue)
     if trigger == ua.DataChangeTrigger.Status:
@@ -35,9 +37,32 @@ def is_news(last: ua.DataValue | None, value: ua.DataValue, wanted: Any) -> bool
 
 class Monitoring(MonitoredItemService):
     def __init__(self, subscription: InternalSubscription, space: AddressSpace,
-                 sees: Callable[[ua.NodeId], bool]) -> None:
+                 sees: Callable[[ua.NodeId], bool], nodes: Nodes) -> None:
         super().__init__(subscription, space)
         self._sees = sees
+        self._nodes = nodes
+
+    def _queue_size(self, node: ua.NodeId, requested: int) -> int:
+        """A queue of one would drop readings and may not say so, so it is made to hold those of two intervals."""
+        size: int = self._revise_queue_size(requested)
+        if size > 1 or node not in self._nodes.variables:
+            return size
+        period_ms = 1000 * self._nodes.variables[node][0].flow.period
+        return int(self._revise_queue_size(2 * math.ceil(self.isub.data.RevisedPublishingInterval / period_ms)))
+
+    def _make_monitored_item_common(self, params: ua.MonitoredItemCreateRequest) -> tuple[Any, Any]:
+        result, item = super()._make_monitored_item_common(params)
+        size = self._queue_size(params.ItemToMonitor.NodeId, params.RequestedParameters.QueueSize)
+        result.RevisedQueueSize = item.queue_size = size
+        return result, item
+
+    def _modify_monitored_item(self, params: ua.MonitoredItemModifyRequest) -> ua.MonitoredItemModifyResult:
+        if (item := self._monitored_items.get(params.MonitoredItemId)) is None:
+            return ua.MonitoredItemModifyResult(ua.StatusCode(ua.StatusCodes.BadMonitoredItemIdInvalid))
+        wanted = params.RequestedParameters
+        item.client_handle, item.filter = wanted.ClientHandle, wanted.Filter
+        item.queue_size = self._queue_size(item.read_value_id.NodeId, wanted.QueueSize)
+        return ua.MonitoredItemModifyResult(ua.StatusCode(), self.isub.data.RevisedPublishingInterval, item.queue_size)
 
     async def datachange_callback(self, handle: int, value: ua.DataValue, error: ua.StatusCode | None = None) -> None:
         number = self._monitored_datachange[handle]

@@ -53,13 +53,18 @@ class Nodes:
     async def follow(self, flows: list[Flow]) -> None:
         """Brings the nodes up to date with the plant's lists."""
         listed = {flow.name: flow for flow in flows}
-        for name, tag in list(self.tags.items()):
+        before = dict(self.tags)
+        for name, tag in before.items():
             if listed.get(name) != tag.flow:
                 await self._withdraw(tag, listed.get(name))
         for name, flow in listed.items():
             if name not in self._values:
-                self._offer(self.tags.setdefault(name, Tag(flow)))
-                await self.publish(self.tags[name])
+                tag = self.tags.setdefault(name, Tag(flow))
+                # A flow's status is told only when it changes, and a change of its values is none.
+                tag.status = before.get(name, tag).status
+                self._offer(tag)
+                await self.publish(tag)
+                await self.publish_properties(tag)
 
     async def publish(self, tag: Tag, has_skipped: bool = False) -> None:
         """Tells the monitored items of the tag's sample."""
@@ -71,10 +76,13 @@ class Nodes:
                     value.StatusCode = ua.StatusCode(value.StatusCode.value | OVERFLOW)
                 await _notify(attribute, value)
 
-    async def publish_status(self, tag: Tag) -> None:
-        for name in "State", "Reason":
-            attribute = self._space[self._id(f"{escaped(tag.flow.name)}#{name}")].attributes[Attributes.Value]
-            await _notify(attribute, attribute.value_callback(None, None))
+    async def publish_properties(self, tag: Tag) -> None:
+        for identifier, _ in self._identifiers(tag.flow):
+            for reference in self._space[self._id(identifier)].references:
+                if reference.ReferenceTypeId.Identifier == Ids.HasProperty:
+                    attribute = self._space[reference.NodeId].attributes[Attributes.Value]
+                    if attribute.datachange_callbacks:
+                        await _notify(attribute, attribute.value_callback(None, None))
 
     async def publish_codes(self) -> None:
         """For the values whose status has changed without a new sample."""

@@ -2,10 +2,9 @@
 import asyncio
 import gc
 import logging
-import math
 import signal
-import time
-from contextlib import AsyncExitStack
+import sys
+from contextlib import AsyncExitStack, suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -15,6 +14,7 @@ from asyncua import Server, ua
 from asyncua.common.utils import ServiceError
 from asyncua.crypto.permission_rules import User, UserRole
 from asyncua.server import binary_server_asyncio
+from asyncua.server import server as asyncua_server
 from asyncua.server.internal_server import InternalServer
 
 from .. import connect, connect_complex
@@ -22,6 +22,7 @@ from ..plant import Plant, Role
 from .callers import Caller, Folder, say
 from .channel import Channel
 from .feed import Feed
+from .front import Front
 from .grants import KEPT_S, Grants
 from .nodes import NAMESPACE, Nodes
 from .session import Session
@@ -32,8 +33,8 @@ POLICIES = [ua.SecurityPolicyType.Aes256Sha256RsaPss_SignAndEncrypt,
             ua.SecurityPolicyType.Aes128Sha256RsaOaep_SignAndEncrypt]
 ANYONE = Caller("an anonymous caller")
 REVIEW_S = 0.02
-# After a longer stall, writes may have waited in their sockets for so long that their senders have given up.
-LONGEST_STALL_S = 0.5
+# How long a busy thread may keep Python from the one that takes a write, each time that this needs it.
+SWITCH_S = 0.0005
 Codes = ua.StatusCodes
 
 
@@ -53,6 +54,7 @@ def connect_to(access: Path, role: Role) -> Plant:
 
 class PlantServer(InternalServer):
     nodes: Nodes
+    feed: Feed
 
     def __init__(self, settings: Settings, plant: Plant, folder: Folder) -> None:
         super().__init__()
@@ -60,11 +62,10 @@ class PlantServer(InternalServer):
         self.plant = plant
         self.folder = folder
         self.refusals: set[str] = set()  # That have yet to be reported.
-        self.writers: dict[Caller, Writer] = {}
+        self.writers: dict[object, Writer] = {}  # By `Caller.as_writer`.
         self.grants = Grants(partial(connect_to, role="observer"))
         self.allow_remote_admin = False
-        self._reviewed_at = time.monotonic()
-        self._stalled_at = -math.inf
+        self.loop = asyncio.get_running_loop()
 
     def create_session(self, name: Any, user: User = User(UserRole.Anonymous), external: bool = False) -> Session:
         return Session(self, name, user)
@@ -81,6 +82,8 @@ class PlantServer(InternalServer):
         listed = self.folder.find(certificate)
         known_as = listed.name if listed else self.folder.reject(certificate) if certificate else "none"
         await self.await_grant(session)
+        while (writer := self.writer_of(session)) and writer.is_starting():
+            await asyncio.sleep(REVIEW_S)
         if not session.grant:
             self.refusals.add(f"{session.name[0]} may not connect to OPC UA with the certificate {known_as}")
             raise ServiceError(Codes.BadCertificateUntrusted if certificate else Codes.BadSecurityModeRejected)
@@ -94,6 +97,8 @@ class PlantServer(InternalServer):
         """Gives the session its caller's present grant, or ends it. False while that grant is undecided."""
         caller = self.folder.find(session.certificate)
         grant = self.grants.of(caller) if caller else None
+        if grant and (grant.is_given or not grant.is_decided):
+            self._open_writer(grant.caller)
         if grant and not grant.is_decided:
             return False
         anyones = self.grants.of(ANYONE) if self.settings.open_reads else None
@@ -102,26 +107,22 @@ class PlantServer(InternalServer):
             await session.close_session()
         return True
 
-    def writer_for(self, caller: Caller, address: str) -> Writer | None:
-        if caller.access is None:
-            self.refusals.add(f"{caller.name} at {address} may not write through OPC UA")
-            return None
-        if caller not in self.writers:
-            self.writers[caller] = Writer(caller.name, partial(connect_to, caller.access, "primary"), self.nodes)
-        return self.writers[caller]
+    def _open_writer(self, caller: Caller) -> None:
+        """A connection must have listened for a second before it may take a valve, and no write may wait so long."""
+        if caller.access and caller.as_writer not in self.writers:
+            with suppress(ValueError):  # The grant tells what is wrong with the folder.
+                self.writers[caller.as_writer] = Writer(caller.name, caller.access, self.feed.show)
 
-    def is_prompt(self) -> bool:
-        now = time.monotonic()
-        return now - self._reviewed_at < LONGEST_STALL_S and now - self._stalled_at > LONGEST_STALL_S
+    def writer_of(self, session: Session) -> Writer | None:
+        """Any thread may call it."""
+        grant, caller = session.grant, self.folder.find(session.certificate)
+        if grant and grant.is_given and caller and grant.caller.as_writer == caller.as_writer:
+            return self.writers.get(caller.as_writer)
+        return None
 
-    async def review_writes(self) -> None:
-        while True:
-            await asyncio.sleep(REVIEW_S)
-            if time.monotonic() - self._reviewed_at >= LONGEST_STALL_S:
-                self._stalled_at = time.monotonic()
-            self._reviewed_at = time.monotonic()
-            for writer in list(self.writers.values()):
-                await writer.review()
+    def close_writers(self) -> None:
+        for writer in self.writers.values():
+            writer.closed.set()
 
     async def review_callers(self) -> None:
         while True:
@@ -131,10 +132,16 @@ class PlantServer(InternalServer):
             for session in list(self._external_sessions.values()):
                 if session.is_activated():
                     await self._regrant(session)
-            for caller in list(self.writers):
-                if caller not in self.folder.callers.values() or not self.grants.of(caller).is_given:
-                    await asyncio.to_thread(self.writers.pop(caller).close)
             self.grants.close(KEPT_S)
+            self._review_writers()
+
+    def _review_writers(self) -> None:
+        listed = {caller.as_writer: caller for caller in self.folder.callers.values()}
+        for key, writer in list(self.writers.items()):
+            # One that has written may hold valves, and outlasts its sessions.
+            grant = (self.grants.of if writer.has_written else self.grants.find)(listed[key]) if key in listed else None
+            if not grant or (grant.is_decided and not grant.is_given) or writer.closed.is_set():
+                self.writers.pop(key).closed.set()
 
     def report_refusals(self) -> None:
         while self.refusals:
@@ -143,6 +150,7 @@ class PlantServer(InternalServer):
 
 async def serve(settings: Settings, plant: Plant, folder: Folder) -> None:
     binary_server_asyncio.UaProcessor = Channel
+    asyncua_server.BinaryServer = Front
     inner = PlantServer(settings, plant, folder)
     server = Server(inner)
     server.name, server.manufacturer_name, server.product_uri = "Punctual", "Punctual", "urn:punctual"
@@ -157,8 +165,8 @@ async def serve(settings: Settings, plant: Plant, folder: Folder) -> None:
     url = f"opc.tcp://{f'[{settings.host}]' if ':' in settings.host else settings.host}:{settings.port}"
     server.set_endpoint(url)
     inner.nodes = Nodes(inner.aspace, await server.register_namespace(NAMESPACE), hasattr(plant, "areas"))
-    feed = Feed(plant, inner.nodes)
-    await feed.start()
+    inner.feed = Feed(plant, inner.nodes)
+    await inner.feed.start()
     # A search for garbage among the nodes would take longer than a reading's deadline.
     gc.freeze()
 
@@ -168,24 +176,34 @@ async def serve(settings: Settings, plant: Plant, folder: Folder) -> None:
             asyncio.get_running_loop().add_signal_handler(number, stopped.set)
     async with AsyncExitStack() as running:
         running.callback(inner.grants.close)
+        running.callback(inner.close_writers)
         await running.enter_async_context(server)
         say(f"serving {len(inner.nodes.tags)} flows on {url}, to the callers in {folder.trusted}; Ctrl-C stops")
-        duties = [asyncio.create_task(duty) for duty in
-                  (stopped.wait(), feed.run(), inner.review_writes(), inner.review_callers())]
+        duties = [asyncio.create_task(duty) for duty in (stopped.wait(), inner.feed.run(), inner.review_callers())]
         ended, _ = await asyncio.wait(duties, return_when=asyncio.FIRST_COMPLETED)
         for duty in duties:
             duty.cancel()
     inner.report_refusals()
-    for writer in inner.writers.values():
-        writer.close()
     ended.pop().result()
 
 
+class Faults(logging.Handler):
+    """asyncua logs every refused request as an error. Only those that have ended in an exception are worth a line."""
+    last = ""
+
+    def emit(self, record: logging.LogRecord) -> None:
+        if record.exc_info and (text := f"{record.getMessage()}: {record.exc_info[1]!r}") != self.last:
+            self.last = text
+            say(text)
+
+
 def run(settings: Settings) -> int:
-    # It logs every refused request as an error.
-    logging.getLogger("asyncua").setLevel(logging.CRITICAL)
+    log = logging.getLogger("asyncua")
+    log.setLevel(logging.ERROR)
+    log.addHandler(Faults())
+    sys.setswitchinterval(SWITCH_S)
     try:
-        folder = Folder(Path(settings.folder))
+        folder = Folder(Path(settings.folder), Path(settings.access))
         with connect_to(Path(settings.access), "observer") as plant:
             asyncio.run(serve(settings, plant, folder))
     except ConnectionError as error:

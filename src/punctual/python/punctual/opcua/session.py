@@ -4,6 +4,7 @@ import math
 import secrets
 from collections import defaultdict
 from collections.abc import Callable
+from contextvars import ContextVar
 from typing import TYPE_CHECKING, Any
 
 from asyncua import ua
@@ -13,13 +14,17 @@ from asyncua.server.internal_session import InternalSession
 from asyncua.server.subscription_service import SubscriptionService
 
 from .grants import Grant
-from .history import Query
+from .history import Query, page_rows
 from .monitoring import Monitoring, unknown_node
 from .tags import Tag
+from .writes import Reception
 
 if TYPE_CHECKING:
     from .server import PlantServer
 
+RECEPTION: ContextVar[Reception] = ContextVar("reception")  # Of the request that is being served.
+# asyncua takes any interval, and at 0 publishes from within each notification. Readings are served no more often.
+INTERVALS_MS = 20, 3_600_000
 Codes = ua.StatusCodes
 
 
@@ -67,26 +72,31 @@ class Session(InternalSession):
 
     async def create_subscription(self, params: ua.CreateSubscriptionParameters, callback: Callable[..., Any],
                                   request_callback: Callable[..., Any] | None = None) -> ua.CreateSubscriptionResult:
+        shortest, longest = INTERVALS_MS
+        params.RequestedPublishingInterval = min(max(shortest, params.RequestedPublishingInterval), longest)
         result = await super().create_subscription(params, callback, request_callback)
+        result.RevisedLifetimeCount = max(result.RevisedLifetimeCount, 3 * result.RevisedMaxKeepAliveCount)
         subscription = self.subscription_service.subscriptions[result.SubscriptionId]
-        subscription.monitored_item_srv = Monitoring(subscription, self.aspace, self.sees)
+        subscription.monitored_item_srv = Monitoring(subscription, self.aspace, self.sees, self.iserver.nodes)
         return result
 
     def republish(self, params: ua.RepublishParameters) -> ua.NotificationMessage:
         """asyncua answers with an empty message what it does not have, and callers then ask again for ever."""
         if (subscription := self.subscription_service.subscriptions.get(params.SubscriptionId)) is None:
             raise ServiceError(Codes.BadSubscriptionIdInvalid)
-        if params.RetransmitSequenceNumber not in subscription._not_acknowledged_results:
+        if (result := subscription._not_acknowledged_results.get(params.RetransmitSequenceNumber)) is None:
             raise ServiceError(Codes.BadMessageNotAvailable)
-        return super().republish(params)
+        return result.NotificationMessage
 
     async def write(self, params: ua.WriteParameters) -> list[ua.StatusCode]:
-        writer = self.iserver.writer_for(self.grant.caller, self.name[0]) if self.grant else None
+        writer = self.iserver.writer_of(self)
+        if not writer and self.grant:
+            self.iserver.refusals.add(f"{self.grant.caller.name} at {self.name[0]} may not write through OPC UA")
         commands: dict[Tag, dict[str, float]] = defaultdict(dict)
         targets = [self._add(commands, each) if writer else Codes.BadUserAccessDenied for each in params.NodesToWrite]
         # A command has all of its valve's values.
         whole = {tag: values for tag, values in commands.items() if len(values) == len(tag.flow.variables)}
-        codes = await writer.write(whole, self.iserver.is_prompt) if writer and whole else {}
+        codes = await writer.write(whole, RECEPTION.get()) if writer and whole else {}
         return [ua.StatusCode(codes.get(each, Codes.BadWriteNotSupported) if isinstance(each, Tag) else each)
                 for each in targets]
 
@@ -111,11 +121,17 @@ class Session(InternalSession):
             raise ServiceError(Codes.BadHistoryOperationUnsupported)
         if params.ReleaseContinuationPoints:
             return [ua.HistoryReadResult() for _ in params.NodesToRead]
-        return [await asyncio.to_thread(self._history_of, node, details) for node in params.NodesToRead]
+        results = []
+        for node in params.NodesToRead:
+            if not self.is_activated():
+                raise ServiceError(Codes.BadSessionClosed)
+            results.append(await asyncio.to_thread(self._history_of, node, details, page_rows(len(params.NodesToRead))))
+        return results
 
-    def _history_of(self, node: ua.HistoryReadValueId, details: ua.ReadRawModifiedDetails) -> ua.HistoryReadResult:
+    def _history_of(self, node: ua.HistoryReadValueId, details: ua.ReadRawModifiedDetails,
+                    most_rows: int) -> ua.HistoryReadResult:
         if node.NodeId not in self.aspace or not self.sees(node.NodeId):
             return ua.HistoryReadResult(ua.StatusCode(Codes.BadNodeIdUnknown))
         if (found := self.iserver.nodes.variables.get(node.NodeId)) is None:
             return ua.HistoryReadResult(ua.StatusCode(Codes.BadHistoryOperationUnsupported))
-        return Query(self.iserver.plant, found[0].flow, found[1]).answer(details, node.ContinuationPoint)
+        return Query(self.iserver.plant, found[0].flow, found[1]).answer(details, node.ContinuationPoint, most_rows)

@@ -1,5 +1,7 @@
 """Each flow's last value, and the status code that it has at any moment."""
+import struct
 import time
+from contextlib import suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime
 
@@ -12,6 +14,7 @@ TYPES = {
     "int8": ua.VariantType.SByte, "uint8": ua.VariantType.Byte, "int16": ua.VariantType.Int16,
     "uint16": ua.VariantType.UInt16, "int32": ua.VariantType.Int32, "uint32": ua.VariantType.UInt32,
 }
+LAYOUTS = {name: struct.Struct(f"<{letter}") for name, letter in zip(TYPES, "fd?bBhHiI")}
 CODES: dict[str, int] = {
     "good": ua.StatusCodes.Good,
     "degraded": ua.StatusCodes.Uncertain,
@@ -28,12 +31,26 @@ OVERFLOW = 0x480
 NEVER = float("inf")
 
 
+def _variant(variable: Variable, value: float) -> ua.Variant:
+    """A value from before a change of the type keeps a type that holds it."""
+    if isinstance(value, bool):
+        return ua.Variant(value, ua.VariantType.Boolean)
+    layout = LAYOUTS[variable.type]
+    with suppress(struct.error, OverflowError):
+        [held] = layout.unpack(layout.pack(value))
+        # The library gives a float as the shortest decimal that stands for it.
+        is_decimal = variable.type == "float" and any(float(f"{held:.{digits}g}") == value for digits in range(6, 10))
+        if variable.type != "bool" and (held == value or is_decimal):
+            return ua.Variant(value, TYPES[variable.type])
+    return ua.Variant(float(value), ua.VariantType.Double)
+
+
 def data_value(variable: Variable, values: dict[str, float], code: int, sampled: datetime | None) -> ua.DataValue:
     """A value with a bad status is null, and so is one that its message lacks, which is then bad."""
     value = values.get(variable.name)
     if value is None and not code & BAD:
         code = ua.StatusCodes.BadNoData
-    variant = ua.Variant() if code & BAD else ua.Variant(value, TYPES[variable.type])
+    variant = ua.Variant() if value is None or code & BAD else _variant(variable, value)
     return ua.DataValue(variant, ua.StatusCode(code), sampled, datetime.now(UTC))
 
 

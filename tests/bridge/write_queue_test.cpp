@@ -1,0 +1,70 @@
+#include "punctual/bridge/write_queue.hpp"
+
+#include <gmock/gmock.h>
+
+#include "modbus_plant.hpp"
+
+namespace punctual::bridge {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class QueuedWrites : public testing::Test {
+protected:
+    void write(FlowId valve, const std::vector<double>& numbers, Duration age = {}) {
+        queue.add(valve, format_of(plant.listed, valve).command(numbers), {plant.time - age, plant.time},
+                  [this](Dispatch end) { ends.push_back(end); });
+    }
+    void send_all() {
+        while (queue.send()) plant.time += 1ms;
+    }
+
+    ModbusPlant plant;
+    WriteDispatcher dispatcher{plant};
+    WriteQueue queue{dispatcher};
+    std::vector<Dispatch> ends;
+};
+
+TEST_F(QueuedWrites, APulseToAFreeValveIsSentWholeAndInOrder) {
+    write(control_valve, {100});
+    EXPECT_TRUE(queue.send());
+    write(control_valve, {0});
+    send_all();
+    EXPECT_THAT(plant.commands, ElementsAre("100", "0"));
+    EXPECT_THAT(ends, ElementsAre(Dispatch::sent, Dispatch::sent));
+}
+
+TEST_F(QueuedWrites, NoneWaitsForAnotherValveOrBeyondItsTime) {
+    plant.cut_off = control_valve;
+    plant.gateway_restarts = true;
+    plant.opened.insert(pump);
+    write(control_valve, {1});
+    write(pump, {2, 1});
+    EXPECT_TRUE(queue.send());
+    EXPECT_THAT(ends, ElementsAre(Dispatch::sent));
+    send_all();
+    EXPECT_THAT(ends, ElementsAre(Dispatch::sent, Dispatch::late));
+    EXPECT_EQ(plant.commands.size(), 1U);
+}
+
+TEST_F(QueuedWrites, EachRefusalHasItsReasonAndOpensNoValve) {
+    plant.taken = pump;
+    write(control_valve, {1}, ValveWrites::longest_wait);
+    write(pump, {2, 1});
+    EXPECT_FALSE(queue.send());
+    EXPECT_THAT(ends, ElementsAre(Dispatch::late, Dispatch::taken));
+    EXPECT_THAT(plant.opened, IsEmpty());
+}
+
+TEST_F(QueuedWrites, OneThatWaitsThroughAChangeOfItsRowIsRefused) {
+    write(control_valve, {90});
+    EXPECT_TRUE(queue.send());
+    plant.listed.ranges = {{control_valve, {0, 50}}};
+    plant.change_meter({{"total", ValueType::uint32}});
+    EXPECT_FALSE(queue.send());
+    EXPECT_THAT(ends, ElementsAre(Dispatch::outdated));
+}
+
+}  // namespace
+}  // namespace punctual::bridge

@@ -1,0 +1,62 @@
+"""No subscriber of `punctual opcua` loses readings in silence, or takes the server with it."""
+import os
+import socket
+import threading
+from contextlib import suppress
+from pathlib import Path
+
+from live_plant import eventually
+from opcua_client import PYTHON
+from test_opcua import FLOWS, SENT, ServerTest
+
+
+class Subscriptions(ServerTest):
+    def test_a_double_for_an_integer_is_shown_as_that_integer(self) -> None:
+        self.run_plant()
+        self.serve()
+        dcs = self.caller("dcs", "--command")
+        dcs("subscribe", nodes=["PV-1.TWO"], queue=100, deadband=0)
+        both = [["PV-1.TWO", "Double", 1200], ["PV-1.TWO/run", "Boolean", True]]
+        eventually(lambda: SENT in dcs("write", values=both) and 1200 in [each["value"] for each in dcs("changes")])
+
+    def test_an_interval_that_is_too_short_and_a_queue_of_one_are_revised(self) -> None:
+        self.run_plant()
+        self.serve()
+        client = self.caller("hmi")
+        self.assertEqual(client("subscribe", nodes=["PT-1.PV"], queue=5, deadband=0, interval=1),
+                         {"interval": 20, "queue": 5})
+        self.assertEqual(client("subscribe", nodes=["PT-1.PV"], queue=1, deadband=0, interval=1000),
+                         {"interval": 1000, "queue": 10})
+
+    def test_a_flow_keeps_its_state_when_its_units_are_filled_in(self) -> None:
+        self.run_plant()
+        self.serve()
+        client = self.caller("hmi")
+        self.await_status(client, "PT-3.PV", "Good")
+        (self.plant / "flows.csv").write_text(FLOWS.replace("PT-3,up,200,500,0.9,,,,", "PT-3,up,200,500,0.9,,,,bar"))
+        self.punctual("apply", self.plant)
+        self.await_status(client, "PT-3.PV#EngineeringUnits", "Good")
+        self.await_status(client, "PT-3.PV", "Good")
+
+    def test_the_server_stops_though_callers_come_back_at_once(self) -> None:
+        self.run_plant()
+        server = self.serve()
+        callers = threading.Barrier(17)
+
+        def call() -> None:
+            with suppress(OSError):
+                link = socket.create_connection(("127.0.0.1", self.port))
+                callers.wait()
+                while True:
+                    with link, suppress(ConnectionResetError):
+                        link.recv(1)
+                    link = socket.create_connection(("127.0.0.1", self.port))
+
+        for _ in range(callers.parties - 1):
+            threading.Thread(target=call, daemon=True).start()
+        callers.wait()
+        self.finish(server, interrupt=True)
+
+    def test_what_the_server_leaves_out_or_cannot_type_is_said(self) -> None:
+        os.environ["PYTHONPATH"] = f"{os.environ['PUNCTUAL_BUILD']}/python"
+        self.call(PYTHON, Path(__file__).with_name("served_values.py"))
