@@ -23,8 +23,15 @@ The cost is a second client of the gateways, which reads every row again.
 
 A broker answers an UNSUBSCRIBE in its turn, which the plain bridge already used as a probe. Here one follows each batch, and the next batch waits for the answer. So a broken connection leaves one batch in doubt, however long the broker had been frozen, and a narrow link paces the bridge.
 
-A host can die unseen for 1.5 times its keep-alive, while the broker goes on answering. The node keeps a bookmark for each second, and goes back 45 s when it hears the host's will, or a new session of the host that no death came before. A host that takes its leave gives a later timestamp than its birth's, and then nothing is repeated.
-A wrong guess was that a will always means a dead host. mosquitto sends every will as it shuts down, so a planned restart of the broker repeated all of the last 45 s. The node now probes once more after a will, and goes back only if the broker answers.
+A host can die unseen for 1.5 times its keep-alive, while the broker goes on answering. The node keeps a bookmark for each second, and goes back 45 s whenever the host's session ends. The place file has that session and that bookmark.
+
+Two economies were tried first, and each lost rows. One believed that a host which takes its leave has missed nothing, but Tahu's unsubscribes first: 18 of 643 rows.
+The other went back only if the broker still answered after a will, since mosquitto sends every will as it shuts down. That lost 60 of 324 when the bridge's own connection was down. A repeated row is the lesser harm.
+
+A retained `STATE` proves nothing, since a broker may restore it after a power cut and has no will to send then. So what is sent on its word stays in doubt until the broker tells of that session's end. A new session with no end before it brings all of that again.
+The doubt is carried over to the next connection only from one that lasted under an hour. Otherwise each outage of a broker would repeat all since the one before.
+Rows are therefore still lost if a dead host's `STATE` stands for over an hour, and the bridge's connection then ends before the host is back.
+
 A request for a rebirth does not go back: any host may ask at any time, and one that is overloaded would get more load for it.
 
 ## Smaller decisions

@@ -29,5 +29,14 @@ TEST(SparkplugPlace, OfRelease040OpensWholeAndIsKeptWithItsUnfinishedBatches) {
     EXPECT_FALSE(file.read().value().bookmark.cursor.has_passed(batch, UtcTime{15us}));
 }
 
+TEST(SparkplugPlace, KeepsWhatTheHostIsKnownToHaveHad) {
+    const ScratchFolder folder;
+    PlaceFile file(folder.path() / "place");
+    file.finish({{{.until = UtcTime{50s}}}, 1, FedHost{100, {{.until = UtcTime{5s}}}}});
+    const FedHost host = file.read().value().host.value();
+    EXPECT_EQ(host.since, 100U);
+    EXPECT_EQ(host.has_had.cursor.until, UtcTime{5s});
+}
+
 }  // namespace
 }  // namespace punctual::bridge::sparkplug

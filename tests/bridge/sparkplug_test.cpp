@@ -84,6 +84,22 @@ protected:
         return serials;
     }
 
+    /// The node sees the host's birth, so the broker does have that session.
+    void connect_before_host(int host_since = 100) {
+        node.on_connected(0);
+        host_says(false, host_since - 1);
+        host_says(true, host_since);
+        turn();
+    }
+    /// The broker answers, and no host listens.
+    void run_unheard(Duration time) {
+        for (const Instant end = plant.time + time; plant.time < end; turn()) {
+            plant.deliver(sample());
+            in_flight.clear();
+        }
+        in_flight.clear();
+    }
+
     ModbusPlant plant;
     ProcessImage image{plant};
     std::size_t followed = 0;
@@ -167,18 +183,18 @@ TEST_F(SparkplugNode, ItIsBornOnlyWhileTheHostsLatestStateIsOnline) {
     in_flight.clear();
     EXPECT_EQ(hang_ups, 1);
     connect(102);
-    EXPECT_EQ(heard_times(1).size(), plant.stored.size());
+    EXPECT_THAT(heard_times(0), IsEmpty());
 }
 
-TEST_F(SparkplugNode, AHostsWillOrNewSessionBringsTheLastSecondsAgain) {
-    for (const bool is_will : {true, false}) {
-        connect();
+TEST_F(SparkplugNode, AHostsWillLeaveOrNewSessionBringsTheLastSecondsAgain) {
+    for (const auto& [is_online, since] : {std::pair(false, 100), {false, 101}, {true, 101}}) {
+        connect_before_host();
         run(20s);
         turn();
         const auto sent = static_cast<int>(plant.stored.size());
-        host_says(!is_will, is_will ? 100 : 101);
+        host_says(is_online, since);
         turn();
-        connect();
+        connect_before_host();
         const std::vector<int> again = heard_times(2);
         EXPECT_THAT(heard_times(0), IsEmpty());
         EXPECT_THAT(std::ranges::count_if(again, [&](int serial) { return serial >= sent - 1000; }),
@@ -186,15 +202,54 @@ TEST_F(SparkplugNode, AHostsWillOrNewSessionBringsTheLastSecondsAgain) {
     }
 }
 
-TEST_F(SparkplugNode, AWillFromABrokerThatIsShuttingDownBringsNothingAgain) {
-    connect();
+TEST_F(SparkplugNode, WhatABrokerHeldAsItDiedComesAgainHoweverLongItIsGone) {
+    connect_before_host();
     run(20s);
-    turn();
-    host_says(false, 100);
+    run_unheard(4s);
     node.on_disconnected();
-    run(1s);
+    run(60s);
     connect(101);
-    EXPECT_EQ(heard_times(1).size(), plant.stored.size());
+    EXPECT_THAT(heard_times(0), IsEmpty());
+    EXPECT_THAT(heard_times(2), testing::SizeIs(testing::Le(100)));
+}
+
+TEST_F(SparkplugNode, ADeadHostsRestoredStateCostsNoRow) {
+    connect_before_host();
+    run(20s);
+    for (int outage = 0; outage < 2; ++outage) {
+        in_flight.clear();
+        node.on_disconnected();
+        run(20s);
+        connect();
+        run_unheard(30s);
+    }
+    host_says(true, 101);
+    connect(101);
+    EXPECT_THAT(heard_times(0), IsEmpty());
+}
+
+TEST_F(SparkplugNode, ANewNodeGoesBackToWhatTheHostOfTheLastHadOnlyIfThatSessionHasEnded) {
+    connect_before_host();
+    run(20s);
+    node.on_disconnected();
+    const FedHost host = node.fed_host().value();
+    ASSERT_LT(host.has_had.cursor.until, node.bookmark().cursor.until);
+    EdgeNode next{plant, image, *this, {.primary_host = "scada", .resend = 5s}, node.bookmark(), host};
+    next.on_connected(1);
+    next.on_host_state(R"({"online": true, "timestamp": 100})");
+    EXPECT_EQ(next.bookmark().cursor.until, node.bookmark().cursor.until);
+    next.on_host_state(R"({"online": false, "timestamp": 100})");
+    EXPECT_EQ(next.bookmark().cursor.until, host.has_had.cursor.until);
+}
+
+TEST_F(SparkplugNode, HistoryKeepsUpOverAFarLink) {
+    connect();
+    for (int round_trip = 0; round_trip < 100; ++round_trip) {
+        for (int row = 0; row < 240; ++row) sample();
+        plant.time += 600ms;
+        turn();
+    }
+    EXPECT_GE(heard.size(), 90U * 240);
 }
 
 TEST_F(SparkplugNode, HistoryComesNoFasterThanItsLimit) {

@@ -5,8 +5,7 @@ from types import SimpleNamespace
 from typing import Any
 from unittest import mock
 
-from asyncua import ua
-
+from punctual import Reading
 from punctual.opcua import feed
 from punctual.opcua.monitoring import is_news
 from punctual.opcua.tags import OVERFLOW, data_value
@@ -36,7 +35,7 @@ class Values(unittest.IsolatedAsyncioTestCase):
 
         async def flags(*serials: int) -> list[bool]:
             nodes.publish.reset_mock()
-            await served._serve([mock.Mock(feed.Reading, flow="PT", serial=serial, age=0, time=datetime.now(UTC))
+            await served._serve([mock.Mock(Reading, flow="PT", serial=serial, age=0, time=datetime.now(UTC))
                                  for serial in serials], False)
             return [call.args[1] for call in nodes.publish.call_args_list]
 

@@ -37,6 +37,13 @@ class Rights(ServerTest):
         self.serve()
         self.assertRaisesRegex(ConnectionError, "BadCertificateUntrusted", client.connect, self.port)
 
+    def test_a_caller_that_no_gateway_accepts_any_more_is_shut_out(self) -> None:
+        self.run_plant()
+        self.serve()
+        client = self.caller("ann", "--until", "1d")
+        self.punctual("renew", "authority", "--stolen")
+        eventually(lambda: is_shut_out(client))
+
     def test_a_writer_has_the_rights_of_the_credential_that_is_in_its_folder_now(self) -> None:
         self.run_plant()
         self.serve()

@@ -1,9 +1,12 @@
 """`punctual mqtt --sparkplug`, through Debian's mosquitto and npm's sparkplug-payload."""
 import os
 import signal
+import socket
 import subprocess
+import threading
 import time
 from collections import Counter
+from contextlib import suppress
 from datetime import datetime
 from typing import Any
 
@@ -20,8 +23,16 @@ PV-1.TWO,PV-1,down,250,500,0.9,,,,speed:int16 run:bool,8,
 """
 PRESSURE = "PT-1.PV/value"
 VALVE = "PV-1.OUT/value"
-# Of one flow, on a busy machine. tests/bridge shows that exactly the batch in doubt is repeated.
-LARGEST_BATCH = 5
+
+
+def pass_on(source: socket.socket, sink: socket.socket) -> None:
+    """As a link on which a birth takes longer than twice the shortest keep-alive."""
+    with suppress(OSError):
+        while data := source.recv(65536):
+            time.sleep(11 if b"/NBIRTH/" in data else 0)
+            sink.sendall(data)
+    with suppress(OSError):
+        sink.shutdown(socket.SHUT_RDWR)
 
 
 class BadOptions(ServingTest):
@@ -126,7 +137,6 @@ class Sparkplug(ServingTest):
         start_mosquitto(self, self.scratch, self.port)
         self.host.connect()
         in_doubt = self.repeats()
-        self.assertLessEqual(in_doubt, LARGEST_BATCH)
         self.assertGreaterEqual(sum(point.is_historical for point in self.host.rows(PRESSURE)), 20)
         self.assertGreater(self.host.births[-1], self.host.births[0])
 
@@ -137,15 +147,15 @@ class Sparkplug(ServingTest):
         self.assertEqual(self.host.declared[PRESSURE]["properties"]["engHigh"]["value"], 20)
         self.assertEqual(self.repeats(), in_doubt)
 
-    def test_a_broker_that_shuts_down_sends_the_hosts_will_and_yet_little_is_repeated(self) -> None:
+    def test_a_broker_that_shuts_down_sends_the_hosts_will_and_nothing_is_missing(self) -> None:
         self.start_bridge()
-        self.await_stored(3 * LARGEST_BATCH)
+        self.await_stored(15)
         self.finish(self.broker, interrupt=True)
         self.await_stored(10)
         self.host.die()
         start_mosquitto(self, self.scratch, self.port)
         self.host.connect()
-        self.assertLessEqual(self.repeats(), LARGEST_BATCH)
+        self.repeats()
 
     def test_history_fills_the_gap_of_a_planned_stop_of_the_host_or_the_bridge(self) -> None:
         bridge = self.start_bridge()
@@ -157,7 +167,6 @@ class Sparkplug(ServingTest):
         self.await_stored(10)
         self.host.connect()
         in_doubt = self.repeats()
-        self.assertLessEqual(in_doubt, LARGEST_BATCH)
         twin = self.punctual("mqtt", "--broker", str(self.port), "--sparkplug", NODE, status=2)
         self.assertIn("another bridge", twin)
         self.finish(bridge, interrupt=True)
@@ -184,6 +193,33 @@ class Sparkplug(ServingTest):
         self.await_stored(10)
         self.start_bridge()
         self.repeats()
+
+    def test_a_gap_is_filled_with_the_values_that_its_rows_had(self) -> None:
+        self.finish(self.start_bridge(), interrupt=True)
+        self.await_stored(10)
+        last = self.attempt("history", "PT/2")[-1]
+        (self.plant / "flows.csv").write_text(FLOWS.replace("total:uint32,10", "total:uint32 more:uint8,11"))
+        self.punctual("apply", self.plant)
+        self.start_bridge()
+        flow, more = (eventually(lambda: next((row for row in self.host.rows(f"PT%2F2/{name}")
+                                               if row.properties["serial"] == last["serial"]), None))
+                      for name in ("flow", "more"))
+        self.assertAlmostEqual(flow.value, last["value"], 4)
+        self.assertEqual((more.value, more.properties["condition"]), (None, "none"))
+
+    def test_a_birth_gets_through_a_narrow_link(self) -> None:
+        link = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+
+        def relay() -> None:
+            with suppress(OSError):
+                while True:
+                    ends = link.accept()[0], socket.create_connection(("127.0.0.1", self.port))
+                    for way in ends, ends[::-1]:
+                        threading.Thread(target=pass_on, args=way, daemon=True).start()
+
+        threading.Thread(target=relay, daemon=True).start()
+        self.start("mqtt", "--broker", str(link.getsockname()[1]), "--sparkplug", NODE, "--primary-host", NAME)
+        eventually(lambda: self.host.rows(PRESSURE))
 
     def test_a_host_commands_valves_within_their_limits_and_in_time(self) -> None:
         self.start_bridge("--allow-writes")

@@ -22,7 +22,8 @@ namespace punctual::bridge {
 namespace {
 
 /// The least that libmosquitto allows. A broker gives a silent client one and a half times as long.
-constexpr int keep_alive_s = 5;
+constexpr int shortest_keep_alive_s = 5;
+constexpr int longest_keep_alive_s = 1280;
 constexpr Duration patience = 5s;
 /// For each of the broker's addresses. TCP sends a lost request again after 1 s.
 constexpr Duration address_limit = 2s;
@@ -142,7 +143,8 @@ void check_password_is_safe(const BrokerSettings& settings) {
 BrokerConnection::BrokerConnection(const BrokerSettings& settings, Handlers handlers)
     : broker_(settings.broker),
       handlers_(std::move(handlers)),
-      client_(new_client(this, client_name(settings.plant, handlers_.will(0).topic)), mosquitto_destroy) {
+      client_(new_client(this, client_name(settings.plant, handlers_.will(0).topic)), mosquitto_destroy),
+      keep_alive_s_(shortest_keep_alive_s) {
     check_password_is_safe(settings);
     mosquitto* client = client_.get();
     require(mosquitto_int_option(client, MOSQ_OPT_PROTOCOL_VERSION, MQTT_PROTOCOL_V5), "MQTT 5");
@@ -178,7 +180,7 @@ int BrokerConnection::connect(const std::stop_token& stop) {
                                    will.retained),
                 will.topic);
         result = connect_within_limits(
-            [&] { return mosquitto_connect(client_.get(), address.c_str(), broker_.port, keep_alive_s); });
+            [&] { return mosquitto_connect(client_.get(), address.c_str(), broker_.port, keep_alive_s_); });
         if (result == MOSQ_ERR_SUCCESS) ++tries_;
         const net::MachineTime limit = net::machine_now() + patience;
         while (!connected_ && result == MOSQ_ERR_SUCCESS && net::machine_now() < limit && !stop.stop_requested())
@@ -243,6 +245,11 @@ void BrokerConnection::keep_up(const std::stop_token& stop) {
         if (!is_recent) short_connections_ = 0;
         if (is_up) continue;
         if (is_recent) ++short_connections_;
+        // A ping waits behind what was published before it. If a connection's first message needs longer than the
+        // keep-alive, as a birth may on a narrow link, either end gives up, and would do so each time.
+        if (has_probed_ && !has_answered_ && net::machine_now() >= accepted_ + std::chrono::seconds(keep_alive_s_))
+            keep_alive_s_ = std::min(4 * keep_alive_s_, longest_keep_alive_s);
+        has_probed_ = has_answered_ = false;
         accepted_ = net::MachineTime::min();
         connected_ = false;
         handlers_.on_down();
@@ -282,6 +289,7 @@ void BrokerConnection::set_callbacks() {
         static_cast<BrokerConnection*>(owner)->handlers_.on_sent();
     });
     mosquitto_unsubscribe_callback_set(client_.get(), [](mosquitto* /*client*/, void* owner, int message) {
+        static_cast<BrokerConnection*>(owner)->has_answered_ = true;
         static_cast<BrokerConnection*>(owner)->handlers_.on_answer(message);
     });
     mosquitto_subscribe_callback_set(
@@ -310,6 +318,7 @@ void BrokerConnection::set_callbacks() {
 
 std::optional<int> BrokerConnection::probe() {
     int id = 0;
+    has_probed_ = connected_.load();
     return mosquitto_unsubscribe(client_.get(), &id, probe_topic) == MOSQ_ERR_SUCCESS ? std::optional(id)
                                                                                       : std::nullopt;
 }

@@ -101,6 +101,9 @@ private:
     std::atomic<long> certificate_error_ = 0;  ///< OpenSSL's, since the last connection that was accepted.
     std::atomic<const char*> tls_refusal_ = nullptr;
     net::MachineTime empty_at_ = net::machine_now();  ///< When the socket was last seen to have nothing to read.
+    int keep_alive_s_;
+    std::atomic<bool> has_probed_ = false;  ///< These two are of the present connection.
+    bool has_answered_ = false;
     std::jthread thread_;
 };
 

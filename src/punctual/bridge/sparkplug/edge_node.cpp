@@ -5,7 +5,6 @@
 #include <nlohmann/json.hpp>
 
 #include "punctual/core/lineage.hpp"
-#include "punctual/values/revisions.hpp"
 
 namespace punctual::bridge::sparkplug {
 namespace {
@@ -14,10 +13,14 @@ namespace {
 constexpr Duration sweep_gap = 100ms;
 /// A reading that has waited this long for the broker is left to history.
 constexpr Duration longest_wait_for_broker = 1s;
-/// A batch that takes longer halves the history in the next, so that readings don't wait behind it on a narrow link.
+/// A batch that takes this much longer than the quickest halves the history in the next, so that readings don't wait
+/// behind it on a narrow link.
 constexpr Duration slow_answer = 250ms;
 constexpr std::size_t fewest_rows = 100;
 constexpr std::size_t largest_rows = EdgeNode::historical_rows_a_second * slow_answer / 1s;
+/// Doubt about a host is carried over to the next connection only from a shorter one. Otherwise each outage of a broker
+/// would repeat all since the one before.
+constexpr Duration longest_doubt = 1h;
 /// About 50 kB.
 constexpr std::size_t metrics_in_a_message = 500;
 
@@ -36,12 +39,13 @@ void sort_by_time(std::vector<Metric>& metrics) { std::ranges::stable_sort(metri
 }  // namespace
 
 EdgeNode::EdgeNode(ControlPort& port, const ProcessImage& image, NodeDriver& driver, const NodeOptions& options,
-                   Bookmark start)
+                   const Bookmark& start, const std::optional<FedHost>& host)
     : port_(port),
       image_(image),
       driver_(driver),
       options_(options),
-      sent_(std::move(start), options.primary_host ? options.resend : 0s) {
+      sent_(start, host ? host->has_had : start, options.primary_host ? options.resend : 0s) {
+    if (host && options.primary_host) fed_since_ = host->since;
     port.subscribe(*this);
     EdgeNode::on_directory(port.directory());
 }
@@ -51,6 +55,7 @@ std::string EdgeNode::death_certificate(UtcTime time, std::uint8_t session) {
 }
 
 void EdgeNode::on_directory(const Directory& directory) {
+    past_formats_.clear();
     PlantMetrics listed = metrics_of(directory);
     if (listed == metrics_) return;
     metrics_ = std::move(listed);
@@ -66,10 +71,20 @@ void EdgeNode::on_directory(const Directory& directory) {
 void EdgeNode::on_connected(std::uint8_t session) {
     on_disconnected();
     session_ = session;
+    connected_at_ = port_.now();
+    quickest_answer_ = Duration::max();
     phase_ = options_.primary_host ? Phase::awaiting_host : Phase::unborn;
 }
 
+bool EdgeNode::has_outlasted_doubt() const { return is_born() && port_.now() > connected_at_ + longest_doubt; }
+
+std::optional<FedHost> EdgeNode::fed_host() const {
+    if (!fed_since_) return std::nullopt;
+    return FedHost{*fed_since_, in_doubt_from_ && !has_outlasted_doubt() ? *in_doubt_from_ : sent_.remembered()};
+}
+
 void EdgeNode::on_disconnected() {
+    if (has_outlasted_doubt()) in_doubt_from_.reset();
     phase_ = Phase::disconnected;
     host_since_.reset();
     unanswered_since_.reset();
@@ -90,12 +105,10 @@ void EdgeNode::await_answer() {
 
 void EdgeNode::on_answer() {
     if (!unanswered_since_) return;
-    if (phase_ == Phase::lost_host) {
-        sent_.rewind(port_.now());
-        return hang_up();
-    }
     const Duration took = port_.now() - *std::exchange(unanswered_since_, std::nullopt);
-    most_rows_ = std::clamp(took > slow_answer ? most_rows_ / 2 : most_rows_ + fewest_rows, fewest_rows, largest_rows);
+    quickest_answer_ = std::min(quickest_answer_, took);
+    const bool was_slow = took - quickest_answer_ > slow_answer;
+    most_rows_ = std::clamp(was_slow ? most_rows_ / 2 : most_rows_ + fewest_rows, fewest_rows, largest_rows);
     sent_.confirm(port_.now());
 }
 
@@ -107,19 +120,21 @@ bool EdgeNode::on_host_state(const std::string& text) {
     const bool is_online = state["online"];
     const std::uint64_t since = state["timestamp"];
     // The will of an earlier session may come after the birth of a later one.
-    if (phase_ == Phase::disconnected || phase_ == Phase::lost_host || since < host_since_) return true;
-    const bool is_same_session = std::exchange(host_since_, since) == since;
-    if (!is_born()) {
-        phase_ = is_online ? Phase::unborn : Phase::awaiting_host;
-    } else if (!is_online && is_same_session) {
-        phase_ = Phase::lost_host;
-        if (!unanswered_since_) await_answer();
-    } else if (!is_same_session) {
-        // Only a will has its session's timestamp. A host that takes its leave gives a later one, and has missed
-        // nothing.
-        if (is_online) sent_.rewind(port_.now());
-        hang_up();
+    if (phase_ == Phase::disconnected || since < host_since_) return true;
+    const bool may_be_retained = !std::exchange(host_since_, since);
+    if (fed_since_ && (!is_online || since != fed_since_)) {
+        // A broker that tells of a session's end did have that session.
+        if (!is_online && since >= fed_since_) in_doubt_from_.reset();
+        sent_.rewind(std::exchange(in_doubt_from_, std::nullopt).value_or(sent_.remembered()));
+        fed_since_.reset();
+        if (is_born()) {
+            hang_up();
+            return true;
+        }
     }
+    if (is_online) fed_since_ = since;
+    if (is_online && may_be_retained && !in_doubt_from_) in_doubt_from_ = sent_.remembered();
+    if (!is_born()) phase_ = is_online ? Phase::unborn : Phase::awaiting_host;
     return true;
 }
 
@@ -272,15 +287,35 @@ void EdgeNode::recall_removed_flows() {
     }
 }
 
+Datum EdgeNode::datum_of(const HistoryRow& row, const PayloadFormat& format) {
+    const Direction direction = format.flow().direction;
+    const Values values = row.payload.empty() ? Values{} : format.unpack(row.payload);
+    Datum datum{row.at, values.numbers, quality_of(values, row, direction), row.serial, true};
+    if (row.payload.empty() || !values.numbers.empty()) return datum;
+
+    const auto [past, is_new] = past_formats_.try_emplace({row.flow, row.payload.label.meaning, row.payload.size()});
+    if (is_new) past->second = PastFormats(port_.directory(), row.flow).format_of(row.payload);
+    const Values then = past->second.unpack(row.payload);
+    if (then.numbers.empty()) return datum;
+    datum.quality = quality_of(then, row, direction);
+    const std::vector<Variable>& earlier = past->second.format.variables();
+    for (const Variable& variable : format.variables()) {
+        const auto same = std::ranges::find(earlier, variable.name, &Variable::name);
+        const double value = same != earlier.end() ? then.numbers.at(same - earlier.begin()) : 0;
+        if (same == earlier.end() || (!same->units.empty() && same->units != variable.units) ||
+            !misfit(variable.type, value).empty())
+            datum.lacking.push_back(datum.numbers.size());
+        datum.numbers.push_back(value);
+    }
+    return datum;
+}
+
 bool EdgeNode::add_row(const HistoryRow& row, std::vector<Metric>& batch) {
     const PlantMetrics& born = metrics_.contains(row.flow) ? metrics_ : removed_;
     const auto listed = born.find(row.flow);
     const bool may_not_have_moved = row.kind == RowKind::command && row.code != number(CommandOutcome::confirmed);
     if (listed == born.end() || may_not_have_moved || !sent_.add(SentRows::series_of(row), row.serial)) return false;
-    const PayloadFormat& format = listed->second.format();
-    Values values = row.payload.empty() ? Values{} : format.unpack(row.payload);
-    const Quality quality = quality_of(values, row, format.flow().direction);
-    listed->second.add_values({row.at, std::move(values.numbers), quality, row.serial, true}, batch);
+    listed->second.add_values(datum_of(row, listed->second.format()), batch);
     std::optional<Serial>& last = shown_[row.flow].last_historical;
     last = std::max(last, std::optional(row.serial));
     ++counts_.historical;

@@ -3,6 +3,7 @@
 #include "punctual/bridge/process_image.hpp"
 #include "punctual/bridge/sparkplug/metrics.hpp"
 #include "punctual/bridge/sparkplug/sent_rows.hpp"
+#include "punctual/values/revisions.hpp"
 
 namespace punctual::bridge::sparkplug {
 
@@ -39,7 +40,8 @@ public:
 ///
 /// Readings go out as they come. History is followed all the while, and each row that has not gone out so goes as
 /// historical. Nothing in Sparkplug is acknowledged, so a batch is sent only once the broker has answered a probe
-/// behind the last one. A broken connection then leaves at most one batch in doubt, which is sent again.
+/// behind the last one. A broken connection then leaves at most one batch in doubt, which is sent again. When the
+/// primary host's session ends, however it does, the node goes back to what that host is known to have had.
 class EdgeNode final : private ControlListener {
 public:
     /// Call `poll` this often.
@@ -55,7 +57,7 @@ public:
 
     /// The port must stop before this does.
     EdgeNode(ControlPort& port, const ProcessImage& image, NodeDriver& driver, const NodeOptions& options,
-             Bookmark start);
+             const Bookmark& start, const std::optional<FedHost>& host = {});
 
     /// `session` is the bdSeq of the connection's death certificate.
     void on_connected(std::uint8_t session);
@@ -73,6 +75,7 @@ public:
     [[nodiscard]] std::optional<Instant> unanswered_since() const { return unanswered_since_; }
     /// Call it only while no batch is unanswered.
     [[nodiscard]] const Bookmark& bookmark() const { return sent_.bookmark(); }
+    [[nodiscard]] std::optional<FedHost> fed_host() const;
     [[nodiscard]] const PlantMetrics& metrics() const { return metrics_; }
     [[nodiscard]] Counts counts() const { return counts_; }
 
@@ -84,9 +87,6 @@ private:
         awaiting_host,
         unborn,
         born,
-        /// The host's will has come. A broker that shuts down sends that too, though the host has missed nothing. So
-        /// the host counts as dead only once the broker has answered again.
-        lost_host,
     };
     /// What hosts have last been told of a flow.
     struct Shown {
@@ -100,6 +100,8 @@ private:
     void on_status(const FlowStatus& status) override;
     void on_directory(const Directory& directory) override;
 
+    /// Whether this connection has lasted so long that its host is taken to have been there.
+    [[nodiscard]] bool has_outlasted_doubt() const;
     void hang_up();
     void await_answer();
     void publish_birth();
@@ -112,6 +114,8 @@ private:
     /// Asks for a birth that has the removed flows of which the page has rows to send.
     void recall_removed_flows();
     bool add_row(const HistoryRow& row, std::vector<Metric>& batch);
+    /// The row as it was meant when it was sent, in the metrics that its flow has now.
+    Datum datum_of(const HistoryRow& row, const PayloadFormat& format);
     /// Makes the flow's present values the shown ones.
     const Datum& restate(FlowId flow, Sample sample);
 
@@ -123,12 +127,18 @@ private:
     PlantMetrics metrics_;
     PlantMetrics removed_;  ///< They stay in births until the lists change again.
     std::map<FlowId, Shown> shown_;
+    std::map<std::tuple<FlowId, Meaning, std::size_t>, PastFormat> past_formats_;  ///< By a payload's label and size.
 
     Phase phase_ = Phase::disconnected;
     std::uint8_t session_ = 0;
     std::uint8_t sequence_ = 0;
     bool needs_birth_ = false;
     std::optional<std::uint64_t> host_since_;  ///< The timestamp of the host's last STATE on this connection.
+    std::optional<std::uint64_t> fed_since_;   ///< That of the session to which rows were last sent.
+    /// A broker that has lost power may restore a dead session's STATE, and then sends no will. So all that is sent on
+    /// the word of a retained STATE is in doubt, from here on.
+    std::optional<Bookmark> in_doubt_from_;
+    Instant connected_at_;
 
     std::deque<Reading> readings_;
     std::vector<std::pair<UtcTime, FlowStatus>> statuses_;
@@ -138,7 +148,8 @@ private:
     std::optional<Instant> unanswered_since_;
     Instant last_batch_;
     Instant last_sweep_;
-    std::size_t most_rows_ = 0;  ///< Historical ones in a batch. It adapts to the link.
+    std::size_t most_rows_ = 0;                   ///< Historical ones in a batch. It adapts to the link.
+    Duration quickest_answer_ = Duration::max();  ///< On this connection.
     Counts counts_;
 };
 

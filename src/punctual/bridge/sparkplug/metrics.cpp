@@ -44,10 +44,12 @@ void FlowMetrics::add_values(const Datum& datum, std::vector<Metric>& to) const 
                                                 .time = datum.time,
                                                 .type = type_of(place),
                                                 .is_historical = datum.is_historical});
-        if (!datum.numbers.empty()) metric.content = datum.numbers[place];
+        const bool is_lacking = std::ranges::count(datum.lacking, place) > 0;
+        const Quality quality = is_lacking ? Quality::none : datum.quality;
+        if (!datum.numbers.empty() && !is_lacking) metric.content = datum.numbers[place];
         metric.properties.reserve(3);
-        metric.properties.push_back({"Quality", DataType::int32, quality_code(datum.quality)});
-        metric.properties.push_back({"condition", DataType::string, std::string(punctual::name(datum.quality))});
+        metric.properties.push_back({"Quality", DataType::int32, quality_code(quality)});
+        metric.properties.push_back({"condition", DataType::string, std::string(punctual::name(quality))});
         metric.properties.push_back({"serial", DataType::uint64, datum.serial ? Content(*datum.serial) : Content()});
     }
 }

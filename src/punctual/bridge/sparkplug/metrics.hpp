@@ -14,6 +14,7 @@ struct Datum {
     Quality quality = Quality::none;
     std::optional<Serial> serial;  ///< Nothing if it only says how the flow stands.
     bool is_historical = false;
+    std::vector<std::size_t> lacking;  ///< The places of values that the flow did not have then.
 };
 
 class FlowMetrics {

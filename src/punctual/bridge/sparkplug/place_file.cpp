@@ -16,20 +16,50 @@ constexpr std::string_view place_heading = "punctual sparkplug place 2\n";
 constexpr std::string_view place_heading_of_040 = "punctual sparkplug place 1\n";
 
 template <class Cursor>
-struct StoredPlace {
+struct StoredBookmark {
     struct Series {
         Bookmark::Series key;
         NumberSet serials;
         static auto fields(auto& self) { return std::tie(self.key.flow, self.key.of_fail_safes, self.serials); }
     };
-    std::uint8_t next_session = 0;
     Cursor cursor;
     std::vector<Series> beyond;
-    static auto fields(auto& self) { return std::tie(self.next_session, self.cursor, self.beyond); }
+    static auto fields(auto& self) { return std::tie(self.cursor, self.beyond); }
+
+    [[nodiscard]] Bookmark bookmark() const {
+        Bookmark read{cursor};
+        for (const auto& [key, serials] : beyond) read.beyond[key] = serials;
+        return read;
+    }
 };
 
-template <class Cursor>
-std::string text_of_stored(std::string_view heading, const StoredPlace<Cursor>& stored) {
+struct StoredPlace {
+    struct Host {
+        std::uint64_t since = 0;
+        StoredBookmark<HistoryCursor> has_had;
+        static auto fields(auto& self) { return std::tie(self.since, self.has_had); }
+    };
+    std::uint8_t next_session = 0;
+    StoredBookmark<HistoryCursor> sent;
+    std::optional<Host> host;
+    static auto fields(auto& self) { return std::tie(self.next_session, self.sent, self.host); }
+
+    [[nodiscard]] Place place() const {
+        Place read{sent.bookmark(), next_session};
+        if (host) read.host = {host->since, host->has_had.bookmark()};
+        return read;
+    }
+};
+
+struct PlaceOf040 {
+    std::uint8_t next_session = 0;
+    StoredBookmark<migration::CursorOf040> sent;
+    static auto fields(auto& self) { return std::tie(self.next_session, self.sent.cursor, self.sent.beyond); }
+
+    [[nodiscard]] Place place() const { return {sent.bookmark(), next_session}; }
+};
+
+std::string text_of_stored(std::string_view heading, const auto& stored) {
     Buffer bytes = encoded(stored);
     boost::crc_32_type crc;
     crc.process_bytes(bytes.data(), bytes.size());
@@ -37,22 +67,26 @@ std::string text_of_stored(std::string_view heading, const StoredPlace<Cursor>& 
     return std::string(heading).append(bytes.begin(), bytes.end());
 }
 
+StoredBookmark<HistoryCursor> stored_bookmark(const Bookmark& bookmark) {
+    StoredBookmark<HistoryCursor> stored{bookmark.cursor};
+    for (const auto& [key, serials] : bookmark.beyond) stored.beyond.push_back({key, serials});
+    return stored;
+}
+
 std::string text_of_place(const Place& place) {
-    StoredPlace<HistoryCursor> stored{place.next_session, place.bookmark.cursor};
-    for (const auto& [key, serials] : place.bookmark.beyond) stored.beyond.push_back({key, serials});
+    StoredPlace stored{place.next_session, stored_bookmark(place.bookmark)};
+    if (place.host) stored.host = {place.host->since, stored_bookmark(place.host->has_had)};
     return text_of_stored(place_heading, stored);
 }
 
-template <class Cursor>
+template <class Stored>
 std::optional<Place> place_in(const std::string& text, std::string_view heading) {
     if (!text.starts_with(heading)) return std::nullopt;
     const Buffer bytes(text.begin() + std::ssize(heading), text.end());
     codec::Decoder decoder(bytes);
-    StoredPlace<Cursor> stored;
+    Stored stored;
     decoder.take(stored);
-    Place place{{stored.cursor}, stored.next_session};
-    for (const auto& [key, serials] : stored.beyond) place.bookmark.beyond[key] = serials;
-    return decoder.ok() && text_of_stored(heading, stored) == text ? std::optional(place) : std::nullopt;
+    return decoder.ok() && text_of_stored(heading, stored) == text ? std::optional(stored.place()) : std::nullopt;
 }
 
 }  // namespace
@@ -69,8 +103,8 @@ PlaceFile::PlaceFile(std::filesystem::path path) : path_(std::move(path)) {
 std::optional<Place> PlaceFile::read() const {
     if (!exists(path_)) return std::nullopt;
     const std::string text = net::read_file(path_);
-    if (auto place = place_in<HistoryCursor>(text, place_heading)) return place;
-    if (auto place = place_in<migration::CursorOf040>(text, place_heading_of_040)) return place;
+    if (auto place = place_in<StoredPlace>(text, place_heading)) return place;
+    if (auto place = place_in<PlaceOf040>(text, place_heading_of_040)) return place;
     throw BadInput(
         fmt::format("{}: is damaged, or no file of `mqtt --sparkplug`. Without it, the bridge begins at the present",
                     path_.string()));

@@ -12,6 +12,7 @@ namespace punctual::bridge::sparkplug {
 struct Place {
     Bookmark bookmark;
     std::uint8_t next_session = 0;  ///< The bdSeq of the next connection.
+    std::optional<FedHost> host;
 };
 
 class PlaceFile {

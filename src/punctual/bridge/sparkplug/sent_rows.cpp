@@ -35,7 +35,7 @@ void SentRows::confirm(Instant now) {
     }
     remove(behind);
     if (memory_ > 0s && earlier_.back().first <= now - 1s) earlier_.emplace_back(now, now_);
-    forget_older_marks(now);
+    while (earlier_.size() > 1 && earlier_[1].first <= now - memory_) earlier_.pop_front();
 }
 
 void SentRows::take_back() {
@@ -43,16 +43,10 @@ void SentRows::take_back() {
     passed_.clear();
 }
 
-void SentRows::forget_older_marks(Instant now) {
-    while (earlier_.size() > 1 && earlier_[1].first <= now - memory_) earlier_.pop_front();
-}
-
-void SentRows::rewind(Instant now) {
+void SentRows::rewind(Bookmark to) {
     take_back();
-    if (memory_ == 0s) return;
-    forget_older_marks(now);
-    earlier_.resize(1);
-    now_ = earlier_.front().second;
+    now_ = std::move(to);
+    earlier_ = {{Instant::min(), now_}};
 }
 
 }  // namespace punctual::bridge::sparkplug

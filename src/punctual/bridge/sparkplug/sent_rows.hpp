@@ -20,11 +20,18 @@ struct Bookmark {
     std::map<Series, NumberSet> beyond;
 };
 
+/// The session of the primary host that rows were last sent to.
+struct FedHost {
+    std::uint64_t since = 0;  ///< The timestamp of its STATE.
+    Bookmark has_had;         ///< Where to go back to, once that session has ended.
+};
+
 /// Keeps the bookmark as batches of rows go to the broker, one at a time. It does no I/O.
 class SentRows {
 public:
-    /// It can go back by `memory`.
-    SentRows(Bookmark start, Duration memory) : now_(std::move(start)), memory_(memory) {}
+    /// It can go back by `memory`, which at first is to `has_had`.
+    SentRows(Bookmark start, Bookmark has_had, Duration memory)
+        : now_(std::move(start)), memory_(memory), earlier_{{Instant::min(), std::move(has_had)}} {}
 
     /// Counts a row into the batch. False if it has been sent already.
     bool add(const Bookmark::Series& series, Serial serial);
@@ -35,8 +42,10 @@ public:
     void confirm(Instant now);
     /// The broker may not have had it.
     void take_back();
-    /// Takes back all that was confirmed within `memory`, and up to a second more.
-    void rewind(Instant now);
+    /// What a host has had unless it has been dead for longer than `memory`. It is up to a second older than that.
+    [[nodiscard]] const Bookmark& remembered() const { return memory_ > 0s ? earlier_.front().second : now_; }
+    /// Takes back all that was sent since.
+    void rewind(Bookmark to);
     /// Call it only between batches.
     [[nodiscard]] const Bookmark& bookmark() const { return now_; }
 
@@ -44,13 +53,12 @@ public:
 
 private:
     void remove(const std::map<Bookmark::Series, NumberSet>& rows);
-    void forget_older_marks(Instant now);
 
     Bookmark now_;
     Duration memory_;
     std::map<Bookmark::Series, NumberSet> added_;
     std::vector<HistoryPage> passed_;
-    std::deque<std::pair<Instant, Bookmark>> earlier_{{Instant::min(), now_}};  ///< One for each second.
+    std::deque<std::pair<Instant, Bookmark>> earlier_;  ///< One for each second.
 };
 
 }  // namespace punctual::bridge::sparkplug

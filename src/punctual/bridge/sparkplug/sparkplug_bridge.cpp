@@ -56,7 +56,7 @@ SparkplugBridge::SparkplugBridge(net::Loop& loop, const client::Access& access, 
     last_values_.emplace(plant_, *image_, options_.node_options.allow_writes,
                          std::bind_front(&client::ControllerClient::ask_last_arrivals, &plant_),
                          std::bind_front(&client::ControllerClient::history_from, &plant_));
-    node_.emplace(plant_, *image_, static_cast<NodeDriver&>(*this), options_.node_options, place.bookmark);
+    node_.emplace(plant_, *image_, static_cast<NodeDriver&>(*this), options_.node_options, place.bookmark, place.host);
     writes_.emplace(image_->writes(), node_->metrics(), std::bind_front(&SparkplugBridge::refuse, this));
     upkeep_.emplace(loop, 250ms, [this] {
         image_->writes().release_idle_valves();
@@ -75,7 +75,7 @@ void SparkplugBridge::finish() {
     hang_up();
     node_->on_disconnected();
     broker_.reset();
-    file_.finish({node_->bookmark(), next_session_});
+    file_.finish({node_->bookmark(), next_session_, node_->fed_host()});
     tell_refusals();
     plant_.finish();
 }
@@ -195,7 +195,7 @@ void SparkplugBridge::send_writes() {
 void SparkplugBridge::keep_place() {
     if (node_->unanswered_since()) return;
     kept_at_ = plant_.now();
-    file_.keep({node_->bookmark(), next_session_});
+    file_.keep({node_->bookmark(), next_session_, node_->fed_host()});
 }
 
 void SparkplugBridge::refuse(std::string why) {

@@ -15,13 +15,22 @@ REVIEW_S = 0.25
 RETRY_S = 1
 # A caller that gives up while its credential is being tried finds the answer at its next try.
 KEPT_S = 30
+# A connection that no gateway accepts hears of no revocation, so its grant lapses after so long.
+LAPSE_S = 10
+
+
+def areas_of(plant: Plant, *, working: bool = True) -> set[str]:
+    """Those that have a gateway which works, or else any. A plant by itself is one, without a name."""
+    return {gateway.gateway.partition(":")[0] if hasattr(plant, "areas") else ""
+            for gateway in plant.gateways() if gateway.state == "working" or not working}
 
 
 class Grant:
     """Gateways tell only a credential's own connection what it may see, so a grant keeps one, on a thread."""
 
-    def __init__(self, caller: Caller, connect: Callable[[Path], Plant]) -> None:
+    def __init__(self, caller: Caller, connect: Callable[[Path], Plant], servers: Plant) -> None:
         self.caller = caller
+        self._servers = servers
         self.is_given = caller.access is None
         self.is_decided = self.is_given or bool(caller.objection)
         self.asked_at = time.monotonic()
@@ -54,11 +63,16 @@ class Grant:
             self._closed.wait(RETRY_S)
 
     def _follow(self, plant: Plant) -> None:
-        has_changed = True
+        has_changed, served_at = True, time.monotonic()
         while not self._closed.is_set():
             if ENDED.search(reasons := "\n".join(gateway.reason for gateway in plant.gateways())):
                 self.is_given = False
                 raise ConnectionError(reasons)
+            if not (areas_of(plant, working=False) - areas_of(plant)) & areas_of(self._servers):
+                served_at = time.monotonic()
+            elif time.monotonic() - served_at > LAPSE_S:
+                self.is_given = False
+                raise ConnectionError(f"the gateways serve this server, and not that caller\n{reasons}")
             if has_changed:
                 flows = plant.flows()
                 paths = [folders_of(flow, hasattr(plant, "areas")) for flow in flows]
@@ -69,13 +83,15 @@ class Grant:
 
 
 class Grants:
-    def __init__(self, connect: Callable[[Path], Plant]) -> None:
+    def __init__(self, connect: Callable[[Path], Plant], servers: Plant) -> None:
+        """`servers` is the server's own connection."""
         self._connect = connect
+        self._servers = servers
         self._grants: dict[Caller, Grant] = {}
 
     def of(self, caller: Caller) -> Grant:
         if caller not in self._grants:
-            self._grants[caller] = Grant(caller, self._connect)
+            self._grants[caller] = Grant(caller, self._connect, self._servers)
         self._grants[caller].asked_at = time.monotonic()
         return self._grants[caller]
 

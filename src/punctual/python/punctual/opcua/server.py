@@ -62,8 +62,8 @@ class PlantServer(InternalServer):
         self.plant = plant
         self.folder = folder
         self.refusals: set[str] = set()  # That have yet to be reported.
-        self.writers: dict[object, Writer] = {}  # By `Caller.as_writer`.
-        self.grants = Grants(partial(connect_to, role="observer"))
+        self.writers: dict[tuple[object, ...], Writer] = {}  # By `Caller.as_writer`.
+        self.grants = Grants(partial(connect_to, role="observer"), plant)
         self.allow_remote_admin = False
         self.loop = asyncio.get_running_loop()
 
