@@ -6,6 +6,6 @@
 
 **Fix.** A valve's file has them too, and `ValveGuard` refuses what is outside.
 
-**Cost.** Wider limits take effect only once the device has its new file.
+**Cost.** Wider limits take effect only once the device has its new file, which `apply` says.
 
-**Test.** `DeviceClient.HoldsValvesToTheirLimitsAndLeavesThoseOfReadingsToTheLists`.
+**Test.** `DeviceClient.HoldsValvesToTheirLimitsAndLeavesThoseOfReadingsToTheLists` and `InstrumentColumns.AValveNeedsItsFileForWiderLimitsAndNotForNarrower`.

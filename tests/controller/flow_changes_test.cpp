@@ -13,8 +13,10 @@ HistoryRow issued_command(Serial serial, Duration at, CommandOutcome outcome) {
 }
 
 /// How many of the commands come before an action of that time, by which the valve had reached `next_serial`.
-std::ptrdiff_t place_of_action(const std::vector<HistoryRow>& commands, Duration at, Serial next_serial) {
-    wire::HistoryReply reply{.changes = {wire::fail_safe_row({.next_serial = next_serial}, UtcTime{at}, 10ms)}};
+std::ptrdiff_t place_of_action(const std::vector<HistoryRow>& commands, Duration at, Serial next_serial,
+                               Duration since_start = {}) {
+    const FailSafeEvidence action{.next_serial = next_serial, .since_start = since_start};
+    wire::HistoryReply reply{.changes = {wire::fail_safe_row(action, UtcTime{at}, 10ms)}};
     FlowChanges changes;
     changes.take(reply);
     History answer{commands};
@@ -35,7 +37,7 @@ TEST(FlowChanges, AReplacedControllerThatGoesOnSendingPutsNoActionBeforeItsSucce
     const std::vector commands{issued_command(1, 1s, confirmed), issued_command(2, 9s, unknown),
                                issued_command(100, 3s, confirmed), issued_command(101, 10s, confirmed)};
     // The valve has restarted, with its flash or without.
-    for (const Serial next_serial : {100, 0}) EXPECT_EQ(place_of_action(commands, 7s, next_serial), 3);
+    for (const Serial next_serial : {100, 0}) EXPECT_EQ(place_of_action(commands, 7s, next_serial, 2s), 3);
 }
 
 }  // namespace

@@ -226,6 +226,28 @@ TEST_F(CommandedValve, IsSentNoValueOutsideItsLimits) {
                                      ends_as(CommandOutcome::confirmed)));
 }
 
+TEST_F(CommandedValve, IsSentNoValueOutsideItsLimitsThatWasPackedForAnEarlierName) {
+    Directory changed = directory;
+    ++changed.version;
+    const FlowSpec& spec = directory.flows[number(valve)].spec;
+    const Instrument former{valve, {{.name = "position"}}};
+    const Instrument present{valve, {{.name = "opening"}}};
+    changed.ranges = {{valve, {0, 50}}};
+    changed.instruments.add(present);
+    changed.instruments.add_revisions({{valve, UtcTime{}, spec.payload_bytes, former.variables},
+                                       {valve, UtcTime{1s}, spec.payload_bytes, present.variables}});
+    tell(wire::DirectoryUpdate{changed});
+    run_for(2s);
+    primary.results.clear();
+    for (const double value : {90, 40}) {
+        primary.controller.send(valve, PayloadFormat(spec, former).pack({value}), primary.controller.now());
+        run_for(250ms);
+    }
+    ASSERT_EQ(primary.results.size(), 2);
+    EXPECT_EQ(primary.results[0].outcome, CommandOutcome::not_sent);
+    EXPECT_EQ(primary.results[1].outcome, CommandOutcome::confirmed);
+}
+
 TEST_F(CommandedValve, IsGivenNoRowThatThePlantsFilesCouldNotHave) {
     std::uint64_t version = directory.version;
     const auto refusal_of = [&](const std::function<void(FlowEntry&, Instrument&, ValueRange&)>& edit) -> std::string {

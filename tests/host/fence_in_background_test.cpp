@@ -12,10 +12,12 @@
 namespace {
 std::atomic<bool> disk_hangs = false;
 std::atomic<bool> disk_fails = false;
+std::atomic<int> syncs = 0;
 }  // namespace
 
 extern "C" int fdatasync(int fildes) {
     disk_hangs.wait(true);
+    ++syncs;
     return static_cast<int>(syscall(SYS_fdatasync, disk_fails ? -1 : fildes));
 }
 
@@ -61,6 +63,30 @@ TEST_F(FenceInTheBackground, HoldsUpNobodyWhileTheDiskHangs) {
     EXPECT_EQ(restarted.read(), 7);
     EXPECT_EQ(restarted.read_fence(FlowId{3}), 90000);
     EXPECT_EQ(restarted.read_fence(FlowId{4}), 70000);
+}
+
+TEST_F(FenceInTheBackground, OfAllValvesThatWaitGoInOneWrite) {
+    disk_hangs = true;
+    syncs = 0;
+    for (std::uint16_t valve = 0; valve < 8; ++valve)
+        EXPECT_FALSE(counter.write_fence_soon(FlowId{valve}, 90000 + valve));
+    disk_hangs = false;
+    disk_hangs.notify_all();
+    for (std::uint16_t valve = 0; valve < 8; ++valve) finish(FlowId{valve}, 90000 + valve);
+    EXPECT_EQ(syncs, 2);
+    counter.let_go();
+    const BootCounterFile restarted(path);
+    for (std::uint16_t valve = 0; valve < 8; ++valve) EXPECT_EQ(restarted.read_fence(FlowId{valve}), 90000 + valve);
+}
+
+TEST_F(FenceInTheBackground, OfANewValveIsReadWhileTheDiskHangs) {
+    disk_hangs = true;
+    EXPECT_EQ(counter.read_fence(FlowId{3}), 0);
+    EXPECT_EQ(counter.read_fence(FlowId{4}), 0);
+    disk_hangs = false;
+    disk_hangs.notify_all();
+    finish(FlowId{4}, 70000);
+    EXPECT_EQ(counter.read_fence(FlowId{4}), 70000);
 }
 
 TEST_F(FenceInTheBackground, ThrowsIfItFailsAndCanBeTriedAgain) {

@@ -105,6 +105,16 @@ TEST_F(InstrumentColumns, AResizedValveNeedsItsFileOnlyIfItsRowDoesNotSayWhatItH
     }
 }
 
+TEST_F(InstrumentColumns, AValveNeedsItsFileForWiderLimitsAndNotForNarrower) {
+    valve("max", "50");
+    const Numbering first = renumber(load_plant(folder).directory, {});
+    for (const std::string max : {"40", "60", ""}) {
+        valve("max", max);
+        const Numbering second = renumber(load_plant(folder).directory, first);
+        EXPECT_EQ(differences(first.directory, second.directory).at(0).changes_meaning, max != "40");
+    }
+}
+
 TEST_F(InstrumentColumns, AMisspeltHeadingIsAMistakeThoughItIsTheFirstOfThem) {
     const std::vector<std::array<std::string, 3>> cases{{"failsafe_value", "100", "fail_safe_value"},
                                                         {"FailSafeValue", "100", "fail_safe_value"},

@@ -18,10 +18,10 @@ protected:
 
     void on_failed_safe(const FailSafe& /*action*/) override { ++actions_told; }
 
-    History history_from(Duration from) {
+    History history_from(Duration from, Duration to = 1h) {
         std::optional<History> answer;
         run().simulation().controller().act([&](ControlPort& port) {
-            port.history({.flow = valve, .from = sim::midnight + from},
+            port.history({.flow = valve, .from = sim::midnight + from, .to = sim::midnight + to},
                          [&](History given) { answer = std::move(given); });
         });
         while (!answer) run().simulation().run_for(10ms);
@@ -58,6 +58,18 @@ TEST_F(RestartedValve, CausesNoWarningIfItLostOnlyTheAnswerToItsReport) {
     simulation.device(device_of(valve)).power_off();
     simulation.run_for(100ms);
     simulation.device(device_of(valve)).power_on();
+    run_until(100s);
+    EXPECT_EQ(history_from(25s).incomplete, "");
+    end();
+}
+
+TEST_F(RestartedValve, IsAGapInHistoryUntilItIsBackToSayWhatItDid) {
+    happens(30s, 10s, event::Obstruct{{device_of(valve)}, 100});
+    happens(30'500ms, 20s, event::PowerOff{{device_of(valve)}});
+    begin(130s);
+    run_until(45s);
+    EXPECT_THAT(history_from(25s).incomplete, testing::HasSubstr("no report of a fail-safe action"));
+    EXPECT_EQ(history_from(25s, 29s).incomplete, "");
     run_until(100s);
     EXPECT_EQ(history_from(25s).incomplete, "");
     end();

@@ -22,6 +22,14 @@ TEST(FailSafeRows, ComeAfterAllThatTheValveObeyedBeforeItsStart) {
     }
 }
 
+TEST(FailSafeRows, ThatDoNotSayWhetherTheirSerialIsAFenceGoByDatesToo) {
+    HistoryRow action = fail_safe_row({}, UtcTime{1h}, 5ms);
+    action.text = "100";
+    EXPECT_FALSE(comes_after(row(RowKind::arrival, 50min, 5ms), action, 120ms));
+    EXPECT_TRUE(comes_after(row(RowKind::arrival, 70min, 5ms), action, 120ms));
+    EXPECT_EQ(dividing_serial(action), std::nullopt);
+}
+
 TEST(FailSafeRows, ComeBeforeACommandThatWasOnItsWay) {
     for (const Duration uncertainty : {60ms, 1500ms}) {
         const HistoryRow action = action_after_a_restart(uncertainty);
@@ -29,6 +37,15 @@ TEST(FailSafeRows, ComeBeforeACommandThatWasOnItsWay) {
         EXPECT_TRUE(comes_after(row(RowKind::command, 17'780ms, 0ms), action, 120ms));
         EXPECT_TRUE(comes_after(row(RowKind::command, 16'700ms, 0ms), action, 3s));
     }
+}
+
+TEST(FailSafeRows, ComeBeforeWhatTheValveObeyedNextThoughTheClocksWereSetBack) {
+    const HistoryRow action = fail_safe_row({.next_serial = 230}, UtcTime{1h}, 5ms);
+    HistoryRow command = row(RowKind::command, 50min, 0ms);
+    EXPECT_TRUE(comes_after(row(RowKind::arrival, 50min, 5ms), action, 120ms));
+    EXPECT_TRUE(comes_after(command, action, 120ms));
+    command.code = 2;
+    EXPECT_FALSE(comes_after(command, action, 120ms)) << "one that it missed goes by its date";
 }
 
 }  // namespace

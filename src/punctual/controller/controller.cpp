@@ -6,6 +6,8 @@
 
 #include "punctual/controller/controller_logic.hpp"
 #include "punctual/controller/history/plant_date.hpp"
+#include "punctual/controller/history/stored_rows.hpp"
+#include "punctual/controller/history/unreported_fail_safes.hpp"
 #include "punctual/values/payload_format.hpp"
 
 // The driver's calls end by telling the listeners. The application's calls don't: they ask for a wake-up at once.
@@ -173,8 +175,10 @@ CommandId Controller::send_for(const std::string& caller, FlowId flow, const Pay
     const CommandId id{++logic_->commands};
     const Label label = label_to_send(payload.label, logic_->flows.labels().of(flow), directory().instruments, flow);
     // Bytes without a label were not packed from values, as a scenario's are not.
-    const bool has_limits = logic_->around.config.refuses_beyond_limits && label.limits && payload.label != Label{};
-    const bool is_unsound = has_limits && !format_of(directory(), flow).refusal({payload, label}).empty();
+    const bool has_limits = logic_->around.config.refuses_beyond_limits && logic_->flows.labels().of(flow).limits &&
+                            payload.label != Label{};
+    const bool is_unsound =
+        has_limits && !format_of(directory(), flow, label.meaning).refusal({payload, {label.meaning}}).empty();
     valve.send(id, {payload, label}, std::min(issued, now()), is_unsound, caller);
     logic_->flows.review(valve);
     if (valve.outran_checkpoint()) logic_->checkpoints.send();
@@ -203,10 +207,31 @@ void Controller::history(const HistoryQuery& query, std::function<void(History)>
                std::ranges::count(past.flows, query.flow, &RemovedFlow::id) == 0) {
         throw std::invalid_argument(fmt::format("the plant has never had a flow number {}", number(query.flow)));
     }
-    logic_->history.start(now(), query, std::move(done));
+    const bool has_actions =
+        query.kind == RowKind::fail_safe ||
+        (query.with_fail_safes && (query.kind == RowKind::arrival || query.kind == RowKind::command));
+    logic_->history.start(now(), query, [=, this, done = std::move(done)](History answer) {
+        NumberSet valves;
+        if (has_actions) valves.add(number(query.flow));
+        control::add_unreported_fail_safes(answer.gaps, *this, valves, {query.from, query.to});
+        answer.incomplete = reasons_of(answer.gaps);
+        done(std::move(answer));
+    });
 }
 
 void Controller::scan_history(HistoryScan scan, std::function<void(HistoryPage)> take) {
+    // A follower gets the action, or a warning, when the valve is back.
+    if (!scan.follows && scan.kind.value_or(RowKind::fail_safe) == RowKind::fail_safe) {
+        take = [this, scan, take = std::move(take)](HistoryPage page) {
+            if (page.is_last) {
+                const NumberSet valves = scan.choose_flows ? scan.choose_flows(directory())
+                                                           : scan.flows.value_or(control::valves_of(directory()));
+                control::add_unreported_fail_safes(page.gaps, *this, valves, {scan.from, scan.to});
+                page.incomplete = reasons_of(page.gaps);
+            }
+            take(std::move(page));
+        };
+    }
     logic_->feed.emplace(logic_->around.gateways, logic_->directory, logic_->last_scan_id, std::move(scan),
                          std::move(take));
     logic_->feed->poll(now());

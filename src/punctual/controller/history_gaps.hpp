@@ -10,11 +10,13 @@ namespace punctual {
 /// Says that acknowledged rows may be missing from an answer.
 struct HistoryGap {
     enum class Cause : std::uint8_t {
-        unanswered,            ///< Too few disks could be read. A later answer may have the rows.
-        lost,                  ///< No disk may have them: both copies were lost, or they are past retention.
-        never_stored,          ///< A controller or gateway had to drop them.
-        forgotten_fail_safes,  ///< A valve forgot fail-safe actions before it had reported them.
-        unplaced,              ///< Removed flows may have been in a loop that was asked for, and are left out.
+        unanswered,             ///< Too few disks could be read. A later answer may have the rows.
+        lost,                   ///< No disk may have them: both copies were lost, or they are past retention.
+        never_stored,           ///< A controller or gateway had to drop them.
+        forgotten_fail_safes,   ///< A valve forgot fail-safe actions before it had reported them.
+        unreported_fail_safes,  ///< A valve's watchdog has run out, and it has yet to report. A later answer may have
+                                ///< that.
+        unplaced,               ///< Removed flows may have been in a loop that was asked for, and are left out.
     };
 
     Cause cause = Cause::unanswered;

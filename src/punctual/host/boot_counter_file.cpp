@@ -17,6 +17,8 @@ using Fences = BootCounterFile::Fences;
 
 /// The loop waits this long for a fence, so that a sound disk's costs a command no more than its sync.
 constexpr Duration quick_sync = 10ms;
+/// The device's other valves get no watchdog while a new one waits for its line.
+constexpr Duration new_line_patience = 50ms;
 
 /// With the count's line it takes 64 bytes, so that no line of 32 after it crosses a sector.
 constexpr std::string_view fences_heading = "flow  next serial to accept\n";
@@ -97,7 +99,7 @@ void BootCounterFile::prepare(std::uint64_t value) {
     if (value > stored_) store_in_background(value, fences_);
 }
 
-void BootCounterFile::store_in_background(std::uint64_t value, Fences fences) {
+void BootCounterFile::store_in_background(std::uint64_t value, Fences fences) const {
     prepared_ = std::async(std::launch::async, [file = net::Descriptor(fcntl(file_.number(), F_DUPFD_CLOEXEC, 0)),
                                                 fences = std::move(fences), path = path_, value] {
         net::overwrite(file, text_of(value, fences), path);
@@ -143,9 +145,17 @@ void BootCounterFile::write_note(std::uint64_t value) {
 }
 
 Serial BootCounterFile::read_fence(FlowId flow) const {
+    if (!is_preparing()) await_prepared();
     const auto line = std::ranges::find(fences_, flow, &Fences::value_type::first);
     const std::filesystem::path old_file = fence_path(path_, flow);
     const Serial serial = std::max(line != fences_.end() ? line->second : 0, read_fence_file(old_file));
+    if (line == fences_.end() && serial == 0) {
+        // A line that is left out now comes with the valve's first fence.
+        if (prepared_.valid()) return 0;
+        store_in_background(stored_, fences_with(flow, 0));
+        if (prepared_.wait_for(new_line_patience) == std::future_status::ready) await_prepared();
+        return 0;
+    }
     try {
         if (line == fences_.end() || line->second != serial) store_fence(flow, serial);
         std::filesystem::remove(old_file);
@@ -158,28 +168,41 @@ Serial BootCounterFile::read_fence(FlowId flow) const {
 void BootCounterFile::write_fence(FlowId flow, Serial serial) { store_fence(flow, serial); }
 
 bool BootCounterFile::write_fence_soon(FlowId flow, Serial serial) {
-    if (is_preparing()) return false;
-    await_prepared();
-    if (const auto begun = begun_fences_.find(flow); begun == begun_fences_.end() || begun->second != serial) {
-        store_in_background(stored_, fences_with(flow, serial));
-        begun_fences_[flow] = serial;
-        if (prepared_.wait_for(quick_sync) != std::future_status::ready) return false;
-        await_prepared();
+    const auto begun = begun_fences_.find(flow);
+    if (begun == begun_fences_.end() || begun->second != serial) waiting_fences_[flow] = serial;
+    if (!is_preparing()) await_prepared();
+    if (waiting_fences_.contains(flow)) {
+        if (prepared_.valid()) return false;
+        for (const auto& [valve, fence] : waiting_fences_) add_line(valve);
+        Fences next = fences_;
+        for (auto& [valve, fence] : next) {
+            if (waiting_fences_.contains(valve)) fence = begun_fences_[valve] = waiting_fences_.at(valve);
+        }
+        waiting_fences_.clear();
+        store_in_background(stored_, std::move(next));
+        if (prepared_.wait_for(quick_sync) == std::future_status::ready) await_prepared();
     }
+    const bool failed = std::ranges::count(fences_, std::pair(flow, serial)) == 0;
+    // Once it is stored, it does not wait for the write of other valves' fences.
+    if (failed && prepared_.valid()) return false;
     begun_fences_.erase(flow);
-    const bool failed = fences_ != fences_with(flow, serial);
     if (!std::exchange(fence_failed_, failed) && failed)
         log_line(fmt::format("this valve can't keep its fence, so it obeys no new controller: {}", last_failure_));
     if (failed) throw std::runtime_error(last_failure_);
     return true;
 }
 
-Fences BootCounterFile::fences_with(FlowId flow, Serial serial) const {
+std::size_t BootCounterFile::add_line(FlowId flow) const {
     auto line = std::ranges::find(fences_, flow, &Fences::value_type::first);
     // It stays even if the write fails: the file may have grown by it.
     if (line == fences_.end()) line = fences_.emplace(line, flow, 0);
+    return static_cast<std::size_t>(line - fences_.begin());
+}
+
+Fences BootCounterFile::fences_with(FlowId flow, Serial serial) const {
+    const std::size_t line = add_line(flow);
     Fences next = fences_;
-    next[line - fences_.begin()].second = serial;
+    next[line].second = serial;
     return next;
 }
 

@@ -43,8 +43,8 @@ public:
     void write_note(std::uint64_t value) override;
     /// Call it now and then. It removes a note that a failing disk has kept from being replaced.
     void clear_stale_note();
-    /// The first reading makes its line, so that a full disk can still take it. It also takes in the fence's own file
-    /// of releases up to 0.2.0, and throws std::runtime_error if that is damaged.
+    /// The first reading begins to make its line, so that a full disk can still take it. It also takes in the fence's
+    /// own file of releases up to 0.2.0, and throws std::runtime_error if that is damaged.
     [[nodiscard]] Serial read_fence(FlowId flow) const override;
     void write_fence(FlowId flow, Serial serial) override;
     bool write_fence_soon(FlowId flow, Serial serial) override;
@@ -55,10 +55,12 @@ public:
 
 private:
     void store(std::uint64_t value);
-    void store_in_background(std::uint64_t value, Fences fences);
+    void store_in_background(std::uint64_t value, Fences fences) const;
     [[nodiscard]] bool is_preparing() const;
     /// Waits for the write in the background, if any.
     void await_prepared() const;
+    /// Gives the place of the flow's line, which is new if it had none.
+    std::size_t add_line(FlowId flow) const;
     [[nodiscard]] Fences fences_with(FlowId flow, Serial serial) const;
     void store_fence(FlowId flow, Serial serial) const;
 
@@ -67,8 +69,9 @@ private:
     std::uint64_t value_ = 0;
     mutable std::uint64_t stored_ = 0;
     mutable std::future<std::pair<std::uint64_t, Fences>> prepared_;
-    mutable std::string last_failure_;       ///< Of a write in the background.
-    std::map<FlowId, Serial> begun_fences_;  ///< Whose outcome the valve has not been told.
+    mutable std::string last_failure_;         ///< Of a write in the background.
+    std::map<FlowId, Serial> waiting_fences_;  ///< They all go with the next write.
+    std::map<FlowId, Serial> begun_fences_;    ///< Whose outcome the valve has not been told.
     bool has_stale_note_ = false;
     bool count_failed_ = false;
     bool fence_failed_ = false;

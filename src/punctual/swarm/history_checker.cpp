@@ -169,6 +169,10 @@ void HistoryChecker::check_answer(const Question& question, const History& histo
     const bool has_forgotten = std::erase_if(gaps, [](const HistoryGap& gap) {
                                    return gap.cause == HistoryGap::Cause::forgotten_fail_safes;
                                }) > 0;
+    const auto is_unreported = [](const HistoryGap& gap) {
+        return gap.cause == HistoryGap::Cause::unreported_fail_safes;
+    };
+    if (std::erase_if(gaps, is_unreported) > 0) check_silence(question);
     const std::string warning = reasons_of(gaps);
     check_gaps(question, returned, !warning.empty());
     check_warning(question, warning);
@@ -201,6 +205,15 @@ void HistoryChecker::check_missing_fail_safes(const Question& question, std::siz
     if (std::cmp_less(returned, due))
         fail("history_lacks_fail_safe", question,
              fmt::format("it has {} of {} firings, and no warning", returned, due));
+}
+
+void HistoryChecker::check_silence(const Question& question) {
+    const auto is_fresh = [&](const Ledger::Message& command) {
+        return command.acknowledged && *command.acknowledged < question.asked && command.sent > simulation_.now() - 1s;
+    };
+    if (std::ranges::any_of(ledger_.messages(question.flow), is_fresh) && !clocks_step_ &&
+        must_be_whole(trial_, question.from, {question.asked, simulation_.now()}) != Whole::need_not_be)
+        fail("history_needless_warning", question, "the valve has just given a receipt");
 }
 
 void HistoryChecker::check_forgetting(const Question& question) {

@@ -174,6 +174,15 @@ PayloadFormat format_of(const Directory& directory, FlowId flow) {
             revisions_of(directory.instruments, flow)};
 }
 
+PayloadFormat format_of(const Directory& directory, FlowId flow, Meaning meaning) {
+    PayloadFormat format = format_of(directory, flow);
+    if (format.reads(meaning)) return format;
+    for (const FormatRevision& old : revisions_of(directory.instruments, flow)) {
+        if (meaning_of(old.variables) == meaning) format = {format.flow(), {flow, old.variables}, format.range()};
+    }
+    return format;
+}
+
 std::map<FlowId, PayloadFormat> formats_of(const Directory& directory) {
     auto ranges = ranges_by_flow(directory);
     std::map<FlowId, Instrument> instruments;

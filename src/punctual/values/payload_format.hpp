@@ -78,6 +78,8 @@ std::string value_text(ValueType type, double value);
 
 /// Searches the lists, so keep the result until `on_directory`. Throws std::invalid_argument for an unknown flow.
 PayloadFormat format_of(const Directory& directory, FlowId flow);
+/// The same with the values of the flow's last row of that `meaning`, if it has had one, and with its present limits.
+PayloadFormat format_of(const Directory& directory, FlowId flow, Meaning meaning);
 std::map<FlowId, PayloadFormat> formats_of(const Directory& directory);
 
 }  // namespace punctual

@@ -127,7 +127,12 @@ std::vector<Difference> differences(const Directory& before, const Directory& af
         // A valve whose file names no values has only the size to go by.
         const bool is_resized = spec.direction == Direction::down && meaning == Meaning::bare_float &&
                                 spec.payload_bytes != old_sizes[spec.id];
-        if (is_resized || meaning != fillings.original(old_labels.of(spec.id).meaning)) changed.insert(name);
+        const ValueRange range = labels.of(spec.id).limits.value_or(ValueRange{});
+        const ValueRange old_range = old_labels.of(spec.id).limits.value_or(ValueRange{});
+        const bool is_widened =
+            spec.direction == Direction::down && (range.min < old_range.min || range.max > old_range.max);
+        if (is_resized || is_widened || meaning != fillings.original(old_labels.of(spec.id).meaning))
+            changed.insert(name);
     }
     for (Difference& each : found)
         each.changes_meaning = each.kind == Difference::Kind::changed && !each.is_device && changed.contains(each.name);

@@ -12,8 +12,9 @@ struct Difference {
     Kind kind = Kind::added;
     bool is_device = false;  ///< Otherwise it is a flow.
     std::string name;
-    std::string detail;            ///< Such as "deadline_ms 120 -> 80".
-    bool changes_meaning = false;  ///< The flow is of no use until its device has the new file.
+    std::string detail;  ///< Such as "deadline_ms 120 -> 80".
+    bool changes_meaning =
+        false;  ///< Its readings are faults, or commands are refused, until its device has the new file.
 };
 
 /// Devices first, then flows. Entries are matched by number, so `after` must come from `renumber`.

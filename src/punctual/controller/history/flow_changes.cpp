@@ -46,9 +46,13 @@ void FlowChanges::interleave(History& answer, const HistoryQuery& query, const H
                              Duration deadline) const {
     std::vector<const HistoryRow*> actions;
     for (const auto& [id, action] : changes_) {
+        // Dates need not rise with the serials, so they choose the answer only if the action has no exact serial.
+        const auto is_past = [&, &action = action, serial = wire::dividing_serial(action)](const HistoryRow& row) {
+            return serial ? row.serial >= *serial : wire::comes_after(row, action, deadline);
+        };
         const bool is_of_earlier_answer =
-            query.from_serial > 0 && (answer.rows.empty() || wire::comes_after(answer.rows.front(), action, deadline));
-        if (is_of_earlier_answer || (next != nullptr && !wire::comes_after(*next, action, deadline))) continue;
+            query.from_serial > 0 && (answer.rows.empty() || is_past(answer.rows.front()));
+        if (is_of_earlier_answer || (next != nullptr && !is_past(*next))) continue;
         if (action.at + action.uncertainty >= query.from && action.at < query.to) actions.push_back(&action);
     }
     std::ranges::stable_sort(actions, {}, &HistoryRow::at);

@@ -76,7 +76,8 @@ void FailSafeLog::set_imminent(Instant now, bool is_imminent) {
 }
 
 void FailSafeLog::add(Instant now, Serial next_serial, const Payload& value) {
-    entries_.push_back({FailSafeId{next_id_++}, now, next_serial, value, now - started_at_.value_or(now)});
+    const Duration since_start = started_at_ ? std::max<Duration>(now - *started_at_, 1ms) : 0us;
+    entries_.push_back({FailSafeId{next_id_++}, now, next_serial, value, since_start});
     if (entries_.size() > capacity + 1) {
         entries_[1] = {.id = entries_[1].id, .at = entries_[1].at, .lost = {{oldest_date()}}};
         entries_.erase(entries_.begin());
