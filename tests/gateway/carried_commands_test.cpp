@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "gateway/cluster.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::testing {
 namespace {
@@ -99,6 +100,14 @@ TEST_F(CarriedCommand, IsWarnedOfIfItsGatewayIsCutOffWithItsController) {
     cluster.run_for(10s);
     cluster.power_off(0);
     EXPECT_TRUE(warns(1));
+}
+
+TEST_F(CarriedCommand, KnownIssueIsStillWarnedOfOnceSuchACutHasHealed) {
+    cluster.partition({0, cluster.client()});
+    cluster.run_for(10s);
+    cluster.partition({});
+    cluster.run_for(30s);
+    expect_known_issue(warns(1), {.right = false, .at_worst = true});
 }
 
 TEST_F(CarriedCommand, OutlastsAnOrderlyStopOfAllGatewaysWithoutAWarning) {

@@ -2,6 +2,7 @@
 
 #include "gateway/cluster.hpp"
 #include "punctual/values/payload_format.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::testing {
 namespace {
@@ -66,6 +67,22 @@ TEST_F(FailSafeRows, TakeAValueThatWasTooLongForItsReportFromTheLists) {
     ASSERT_THAT(rows, SizeIs(2));
     EXPECT_EQ(rows[0].payload, listed);
     EXPECT_THAT(rows[1].payload, IsEmpty()) << "the valve's file has another value";
+}
+
+// The valve fails safe as it is removed, and no gateway takes its device's key any more.
+TEST_F(FailSafeRows, KnownIssueOfAValveThatIsRemovedWithItsDeviceAreMissingWithNoWarning) {
+    cluster.hear(0, valve);
+    cluster.run_for(100ms);
+    Directory& lists = cluster.directory;
+    const Address device = lists.flows.at(number(valve)).spec.device;
+    std::erase_if(lists.flows, [&](const FlowEntry& flow) { return flow.spec.device == device; });
+    std::erase_if(lists.devices, [&](const DeviceEntry& node) { return node.address == device; });
+    ++lists.version;
+    cluster.act(0, [&](WiredSide& side, Instant now) { side.follow(now, lists); });
+    cluster.run_for(10s);
+    ASSERT_EQ(cluster[1].side->directory().version, lists.version);
+    const wire::HistoryReply reply = cluster.ask(1, {1, valve, wire::RowKind::fail_safe, {}, cluster.utc(), 0, 10});
+    expect_known_issue(reply.rows.size() + reply.changes.size(), {.right = ::testing::Gt(0U), .at_worst = 0U});
 }
 
 TEST_F(FailSafeRows, CannotBeWrittenByAClient) {
