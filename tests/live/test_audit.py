@@ -6,6 +6,7 @@ import socket
 import time
 from pathlib import Path
 
+from known_issue import equal_to, expect_known_issue
 from live_plant import FLOWS, ServingTest, children_of, eventually
 from test_modbus import WRITES, write_request
 
@@ -80,6 +81,25 @@ class Audit(ServingTest):
         shutil.rmtree(self.state / "gateways/GW-2/disk")
         self.run_plant()
         self.assertIn("ann", [name for _, name in self.trail("revocation")])
+
+    def test_what_is_done_to_a_stopped_plant_is_recorded_at_its_start(self) -> None:
+        (self.plant / "flows.csv").write_text(LOOPS)
+        self.finish(self.run_plant(), interrupt=True)
+        self.punctual("backup", "saved")
+        self.punctual("renew", "authority", "--stolen", "--watch", "1", status=1)
+        (self.plant / "flows.csv").write_text(LOOPS.replace(",100", ",200"))
+        self.run_plant()
+        eventually(lambda: len(self.trail("backup")) == len(self.trail("renewal")) == 3)
+        self.assertEqual(len(eventually(lambda: [row for row in self.trail("change") if "100 -> 200" in row[1]])), 1)
+
+    def test_known_issue_watch_is_refused_a_flow_with_no_entry(self) -> None:
+        (self.plant / "flows.csv").write_text(LOOPS)
+        self.run_plant()
+        ann = self.client("ann", "--command", "--only", "PIC-1")
+        self.punctual("watch", *ann, "PT-2.PV", "--for", "1", status=2)
+        self.punctual("send", *ann, "PT-3.PV", "1", status=2)
+        eventually(lambda: self.trail("refusal"))
+        expect_known_issue(len(self.trail("refusal")), right=equal_to(2), at_worst=equal_to(1))
 
     def test_a_call_without_a_certificate_is_recorded(self) -> None:
         self.run_plant()

@@ -1,5 +1,6 @@
 """A backup is restored after the plant has changed, or by a restore that is killed."""
 import os
+import random
 import shutil
 import subprocess
 from collections.abc import Callable
@@ -58,6 +59,45 @@ class AfterChanges(ServingTest):
         shutil.rmtree(self.state)
         self.punctual("restore", "saved", "former", "--state", self.state)
         self.expect_saved_rows(self.scratch / "former")
+
+    def test_rows_revocations_and_valves_outlast_a_random_history(self) -> None:
+        seed = int(os.environ.get("PUNCTUAL_SEED", 1))
+        dice = random.Random(seed)
+        run = self.back_up()
+        revoked = []
+
+        def edit(file: str, change: Callable[[str], str]) -> None:
+            (self.plant / file).write_text(change((self.plant / file).read_text()))
+            self.punctual("apply", self.plant, "--watch", "6")
+
+        def revoke(step: int) -> None:
+            folder = self.punctual("credential", f"client-{step}").strip()
+            revoked.append(shutil.copytree(folder, self.scratch / f"client-{step}"))
+            self.punctual("credential", f"client-{step}", "--revoke")
+
+        deeds: list[Callable[[int], object]] = [
+            revoke,
+            lambda step: self.punctual("renew", dice.choice(["hop-key", "plant-key", "certificates"])),
+            lambda step: edit("flows.csv", lambda rows: rows + f"PT-2.X{step},PT-2,up,1000,900,0.9\n"),
+            lambda step: edit("devices.csv", lambda rows: rows + f"GX-{step},gateway,{step + 1},9\n"),
+            lambda step: edit("devices.csv", lambda rows: rows.replace("GW-", "GY-", 1)),
+        ]
+        for step in range(4):
+            dice.choice(deeds)(step)
+        self.finish(run, interrupt=True)
+        if dice.random() < 0.5:
+            self.lose_disks()
+        else:
+            shutil.rmtree(self.state)
+        plant = dice.choice([self.plant, self.scratch / "former"])
+        if self.start("restore", self.scratch / "saved", plant, "--state", self.state).wait() != 0:
+            self.assertNotIn("GW-2", (plant / "devices.csv").read_text(), f"seed {seed}")
+            plant = self.scratch / "former"
+            self.punctual("restore", "saved", plant, "--state", self.state)
+        self.expect_saved_rows(plant)
+        for client in revoked:
+            shutil.copy(self.state / "addresses.toml", client)
+            self.assertIn("has been revoked", self.punctual("watch", "--access", client, status=3), f"seed {seed}")
 
     def test_a_restore_names_the_devices_whose_flows_it_has_numbered(self) -> None:
         self.finish(self.back_up(), interrupt=True)

@@ -4,7 +4,17 @@
 
 #include <array>
 
+#include "punctual/gateway/stored_format.hpp"
+
 namespace punctual {
+namespace {
+
+constexpr const char* certificate_note = "certificate";
+
+}  // namespace
+
+Administrators::Administrators(const Notes& notes, Neighbours neighbours)
+    : gateway_(std::move(neighbours)), last_certificate_(find_note<std::uint64_t>(notes, certificate_note)) {}
 
 bool Administrators::on_bytes(Instant now, LinkId link, ByteView bytes) {
     const auto message = decode_message<wire::FromAdministrator>(bytes);
@@ -42,6 +52,8 @@ bool Administrators::on_bytes(Instant now, LinkId link, ByteView bytes) {
 void Administrators::record_renewals(Instant now) {
     const wire::Certificate* own = gateway_.renewals.certificate();
     const PlantKeys& keys = gateway_.renewals.keys();
+    if (own != nullptr && last_certificate_ != own->serial)
+        gateway_.log.set_note(certificate_note, to_note(own->serial));
     const bool is_new_certificate =
         own != nullptr && std::exchange(last_certificate_, own->serial).value_or(own->serial) != own->serial;
     if (!is_new_certificate && keys == last_keys_) return;

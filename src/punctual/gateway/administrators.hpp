@@ -20,7 +20,7 @@ public:
     /// The parts of the gateway that it works with.
     struct Neighbours {
         Outlet<wire::ToAdministrator> outlet;
-        const BatchLog& log;
+        BatchLog& log;
         const DirectoryKeeper& directory;
         Revocations& revocations;
         Renewals& renewals;
@@ -33,7 +33,7 @@ public:
         const Instant& plant_started;
     };
 
-    explicit Administrators(Neighbours neighbours) : gateway_(std::move(neighbours)) {}
+    Administrators(const Notes& notes, Neighbours neighbours);
 
     void on_link_up(LinkId link, const std::string& name) { links_[link] = {name}; }
     void on_link_down(LinkId link) { links_.erase(link); }
@@ -62,7 +62,7 @@ private:
     Neighbours gateway_;
     std::map<LinkId, Link> links_;
     PlantKeys last_keys_;
-    std::optional<std::uint64_t> last_certificate_;  ///< Its serial number.
+    std::optional<std::uint64_t> last_certificate_;  ///< Its serial number, also from before this start.
     wire::ChangeProgress progress_;
 };
 

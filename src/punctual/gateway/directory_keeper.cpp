@@ -16,6 +16,7 @@ namespace punctual {
 namespace {
 
 constexpr const char* directory_note = "directory";
+constexpr const char* first_note = "directory-first";
 constexpr const char* followed_note = "directory-followed";
 /// The last confirmed lists, while those in force are tentative.
 constexpr const char* confirmed_note = "directory-confirmed";
@@ -32,6 +33,11 @@ wire::DirectoryStamp stamp_of(const Directory& directory) {
     if (lists.membership == Membership{} && lists.band == ChannelList{})
         bytes.resize(bytes.size() - encoded(lists.membership).size() - encoded(lists.band).size());
     return {directory.version, checksum(bytes)};
+}
+
+Notes first_lists_notes(const Directory& given, const Notes& stored) {
+    if (given.version != 1 || stored.contains(directory_note) || stored.contains(first_note)) return {};
+    return {{first_note, to_note(given)}};
 }
 
 Directory lists_in(const Notes& notes) {
@@ -63,7 +69,11 @@ DirectoryKeeper::DirectoryKeeper(const std::shared_ptr<const Directory>& given, 
     } else {
         followed_ = stamp_;
         // Every later version descends from the first.
-        if (stamp_.version > 1) save();
+        if (stamp_.version > 1) {
+            save();
+            if (auto first = find_note<Directory>(notes, first_note))
+                replaced_ = std::make_shared<const Directory>(std::move(*first));
+        }
     }
     confirm();
     if (auto earlier = find_note<std::optional<Directory>>(notes, confirmed_note).value_or(std::nullopt)) {

@@ -100,6 +100,9 @@ private:
 
 wire::DirectoryStamp stamp_of(const Directory& directory);
 
+/// What a store needs to tell later how the first version of the lists was changed. None if it has had any lists.
+Notes first_lists_notes(const Directory& given, const Notes& stored);
+
 /// The directory in a store's notes, if any, with every flow that they name in its past.
 Directory lists_in(const Notes& notes);
 

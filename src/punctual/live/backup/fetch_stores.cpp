@@ -1,11 +1,16 @@
 #include "punctual/live/backup/fetch_stores.hpp"
 
+#include <fmt/format.h>
+
 #include <list>
 
+#include "punctual/host/log_line.hpp"
 #include "punctual/live/gateway/store_sender.hpp"
+#include "punctual/live/gateway/unseen_backups.hpp"
 #include "punctual/live/provisioning/consult.hpp"
 #include "punctual/live/provisioning/left_stores.hpp"
 #include "punctual/net/dialer.hpp"
+#include "punctual/net/machine_clock.hpp"
 #include "punctual/store/sqlite_disk.hpp"
 
 namespace punctual::live {
@@ -110,6 +115,14 @@ std::string copy_local_store(const Path& from, const Path& to) {
     return page.failure;
 }
 
+void leave_word(const Path& gateway_folder, const std::string& who) try {
+    UnseenBackups unseen = UnseenBackups::in(gateway_folder);
+    unseen.backups.push_back({who, net::utc_now()});
+    net::write_private_file(gateway_folder / UnseenBackups::name, host::setup_text(unseen));
+} catch (const std::system_error& error) {
+    host::log_line(fmt::format("the audit trail will not show this backup: {}", error.what()));
+}
+
 }  // namespace
 
 std::map<std::string, std::string> fetch_stores(const StateFolder& state, const client::Addresses& gateways,
@@ -133,7 +146,9 @@ std::map<std::string, std::string> fetch_stores(const StateFolder& state, const 
         std::string failure = fetch.failure();
         if (!failure.empty() && local.contains(name)) {
             failure = copy_local_store(state.gateway(name) / disk_folder, copy.gateway(name) / disk_folder);
-            if (failure.empty() && may_have_left_store(state, name)) {
+            if (failure.empty() && !may_have_left_store(state, name)) {
+                leave_word(state.gateway(name), net::identity_of(access.credential).name);
+            } else if (failure.empty()) {
                 failure =
                     fetch.failure() +
                     ". In its place is the one in the state folder, which is old if the gateway has run from a copy";

@@ -9,6 +9,7 @@
 #include "punctual/host/entropy.hpp"
 #include "punctual/host/setup_file.hpp"
 #include "punctual/live/gateway/succession.hpp"
+#include "punctual/live/gateway/unseen_backups.hpp"
 #include "punctual/live/provisioning/folder_mark.hpp"
 #include "punctual/live/provisioning/revoked_list.hpp"
 #include "punctual/net/tls.hpp"
@@ -149,6 +150,7 @@ Gateway::Resumption GatewayNode::begin(bool takes_over) {
     place.clear();
     place.reserve(place_bytes);
     read_revocations();
+    record_unseen_backups();
     peers_.start(take_dialled(folder_ / dialled_file));
     peers_.follow(gateway_.directory());
     listener_ = net::listen_tls(
@@ -334,6 +336,16 @@ void GatewayNode::finish_restore() {
     // It must not vouch for a later copy of this folder.
     std::error_code stays;
     fs::remove(folder_ / RestoredFile::name, stays);
+}
+
+void GatewayNode::record_unseen_backups() {
+    for (const UnseenBackups::Backup& backup : UnseenBackups::in(folder_).backups) {
+        const std::string detail =
+            fmt::format("the store of {}, at {} while it was off", name_, to_the_second(backup.at));
+        waker_.enter([&](Instant now) { gateway_.record(now, wire::AuditEvent::backup, backup.who, detail); });
+    }
+    std::error_code stays;
+    fs::remove(folder_ / UnseenBackups::name, stays);
 }
 
 void GatewayNode::keep_mark() {

@@ -67,6 +67,7 @@ private:
     void doubt_revocations();
     void read_revocations();
     void finish_restore();
+    void record_unseen_backups();
     void keep_mark();
     void read_limit();
     void report_disk();

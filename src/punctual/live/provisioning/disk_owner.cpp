@@ -68,6 +68,7 @@ Notes DiskOwner::take(DiskWriter& writer) const {
     judge(contents);
     StoreWrite naming{.notes = adopt_ ? Kinship::vouching_notes() : Notes{}};
     if (find_note<Buffer>(contents.notes, plant_note) != plant_) naming.notes[plant_note] = to_note(plant_);
+    naming.notes.merge(first_lists_notes(directory_, contents.notes));
     if (!naming.notes.empty() && writer.write(naming)) return naming.notes;
     try {
         if (!exists(folder_ / named_file)) net::write_private_file(folder_ / named_file, "");

@@ -11,6 +11,7 @@
 #include "punctual/live/backup/restore.hpp"
 #include "punctual/live/gateway/restart.hpp"
 #include "punctual/live/gateway/restored_file.hpp"
+#include "punctual/live/gateway/unseen_backups.hpp"
 #include "punctual/live/provisioning/folder_mark.hpp"
 #include "punctual/net/machine_clock.hpp"
 
@@ -84,7 +85,7 @@ void set_left_stores_aside(const StateFolder& state, const Directory& lists, con
         if (!is_left || !has_store(gateway)) continue;
         const Path aside = state.root / "removed" / fmt::format("{}.disk.{}", gateway, to_the_second(net::utc_now()));
         net::make_private_folder(aside.parent_path());
-        fs::remove(folder / RestoredFile::name);
+        for (const std::string_view file : {RestoredFile::name, UnseenBackups::name}) fs::remove(folder / file);
         fs::rename(folder / disk_folder, aside);
         host::log_line(
             fmt::format("{} runs from a copy of its folder, so its old store is now in {}, and can be deleted", gateway,
