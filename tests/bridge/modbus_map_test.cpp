@@ -151,6 +151,15 @@ TEST_F(UserMap, TheDefaultMapAsItIsPrintedIsAMapThatHoldsTheSame) {
                 HasSubstr("map.csv:2: table would have no effect"));
 }
 
+TEST_F(UserMap, TheDefaultMapAsItIsPrintedTakesTheSameWrites) {
+    serve(register_map(plant.listed));
+    const int address = place_of(pump, 0).address;
+    EXPECT_EQ(write(address, {0, 7}), Refusal::illegal_address);
+    EXPECT_EQ(write(address, {0, 7, 0x3f80, 0, 0, 0}), Refusal::illegal_address);
+    EXPECT_EQ(write(address, {0, 7, 0x3f80, 0}), Refusal::none);
+    EXPECT_THAT(plant.commands, ElementsAre("speed=7, run=true"));
+}
+
 TEST_F(UserMap, ScalesAndRoundsAndNeverWraps) {
     serve("flow,shows,address,type,scale,offset\nPT,,30001,int16,0.1,-40\nPT,quality,30002\nPT,good,10001\n");
     EXPECT_THAT(read(Table::input, 0, 2), ElementsAre(0x8000, 0));

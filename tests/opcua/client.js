@@ -16,7 +16,7 @@ const plain = (data) => ({
   time: data.sourceTimestamp && data.sourceTimestamp.getTime() / 1000,
   seen: Date.now() / 1000,
 });
-const idOf = (name) => `ns=2;s=${name}`;
+const idOf = (name) => (name.startsWith("i=") ? name : `ns=2;s=${name}`);
 const dateOf = (seconds) => (seconds === null ? new Date("1601-01-01T00:00:00Z") : new Date(seconds * 1000));
 
 const requests = {
@@ -39,7 +39,7 @@ const requests = {
   },
 
   async browse({ node }) {
-    const { references } = await session.browse(node.startsWith("i=") ? node : idOf(node));
+    const { references } = await session.browse(idOf(node));
     return references.map((reference) => reference.browseName.name);
   },
 

@@ -1,6 +1,7 @@
 """No subscriber of `punctual opcua` loses readings in silence, or takes the server with it."""
 import os
 import socket
+import struct
 import threading
 from contextlib import suppress
 from pathlib import Path
@@ -56,6 +57,21 @@ class Subscriptions(ServerTest):
             threading.Thread(target=call, daemon=True).start()
         callers.wait()
         self.finish(server, interrupt=True)
+
+    def test_a_server_without_gateways_says_that_it_has_no_data(self) -> None:
+        run = self.run_plant()
+        self.serve()
+        client = self.caller("hmi")
+        eventually(lambda: bool(client("read", node="i=2267")["value"] == 255))
+        self.finish(run, interrupt=True)
+        eventually(lambda: bool(client("read", node="i=2267")["value"] == 1))
+
+    def test_a_message_for_another_channel_ends_its_connection(self) -> None:
+        self.run_plant()
+        self.serve()
+        with socket.create_connection(("127.0.0.1", self.port), 20) as link:
+            link.sendall(b"MSGF" + struct.pack("<5I", 24, 7, 13, 1, 1))
+            self.assertEqual(link.makefile("rb").read()[:4], b"ERRF")
 
     def test_what_the_server_leaves_out_or_cannot_type_is_said(self) -> None:
         os.environ["PYTHONPATH"] = f"{os.environ['PUNCTUAL_BUILD']}/python"

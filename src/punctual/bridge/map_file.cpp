@@ -62,7 +62,11 @@ private:
         const bool needs_order = options.allow_writes && !options.word_order && cells.text("word_order").empty() &&
                                  flow.spec.direction == Direction::down;
         for (const Point& point : points) {
-            add_point(cells, flow.spec.id, {.line = cells.place().line, .flow = flow.name, .point = point});
+            add_point(cells, flow.spec.id,
+                      {.line = cells.place().line,
+                       .flow = flow.name,
+                       .point = point,
+                       .is_printed = !cells.text("value_address").empty()});
             if (needs_order && point.shows == Shows::value && is_writable(point.place.table) &&
                 point.encoding.width() > 1)
                 unordered_.push_back(rows_.back());
@@ -109,6 +113,10 @@ private:
 
     /// A command has all of its flow's values. To fill some in from an earlier write would carry that write out again.
     void check_commands() {
+        std::map<std::optional<FlowId>, std::set<std::size_t>> printed;
+        for (const MapRow& row : rows_) {
+            if (row.is_printed && row.point.shows == Shows::value) printed[row.point.flow].insert(row.point.variable);
+        }
         for (std::size_t first = 0; first < rows_.size();) {
             const MapRow& row = rows_[first];
             std::set<std::size_t> given{row.point.variable};
@@ -116,6 +124,7 @@ private:
             if (!row.point.flow || row.point.shows != Shows::value || !is_writable(row.point.place.table)) continue;
             const PayloadFormat& format = formats_.at(*row.point.flow);
             if (format.flow().direction != Direction::down) continue;
+            if (row.is_printed && printed[row.point.flow].size() == format.variables().size()) continue;
             while (first < rows_.size() && continues(first) && given.insert(rows_[first].point.variable).second)
                 ++first;
             if (given.size() == format.variables().size()) continue;

@@ -53,6 +53,30 @@ std::vector<Point> UserLayout::read_by(RegisterPlace first, int count) const {
     return points;
 }
 
+std::vector<Point> UserLayout::written_by(RegisterPlace first, int count) const {
+    std::vector<Point> points = read_by(first, count);
+    if (points.empty() || !points[0].flow) return points;
+    std::map<std::size_t, Point> printed;
+    for (auto [each, end] = value_rows_.equal_range(*points[0].flow); each != end; ++each) {
+        const MapRow& row = rows_[each->second];
+        if (row.is_printed && row.point.flow && row.point.place.table == first.table)
+            printed.emplace(row.point.variable, row.point);
+    }
+    const auto is_own_value = [&](const Point& point) {
+        return point.flow == points[0].flow && point.shows == Shows::value;
+    };
+    if (!printed.contains(0) || sort_key(printed.at(0).place) != sort_key(first) ||
+        std::ranges::count_if(points, is_own_value) >= std::ssize(printed))
+        return points;
+    points.clear();
+    for (auto& [variable, point] : printed) {
+        point.place = first;
+        first.address += point.encoding.width();
+        points.push_back(point);
+    }
+    return points;
+}
+
 bool UserLayout::holds(FlowId flow, std::span<const double> numbers) const {
     const auto [from, to] = value_rows_.equal_range(flow);
     return std::all_of(from, to, [&](const auto& each) {

@@ -13,6 +13,9 @@ struct MapRow {
     std::string flow;
     std::string value;  ///< Empty for the flow's only value, and for a point that shows none.
     Point point;
+    /// It is written as `--map` prints the default map. A write to its flow then has all the values side by side from
+    /// the first one's address, wherever the others are read.
+    bool is_printed = false;
 };
 
 /// The order of a map's rows, for the address that is so much `further` on.
@@ -35,9 +38,7 @@ public:
     [[nodiscard]] bool has_function(int /*code*/) const override { return true; }
     [[nodiscard]] bool has_unit(int unit) const override { return units_.contains(meant_unit(unit)); }
     [[nodiscard]] std::vector<Point> read_by(RegisterPlace first, int count) const override;
-    [[nodiscard]] std::vector<Point> written_by(RegisterPlace first, int count) const override {
-        return read_by(first, count);
-    }
+    [[nodiscard]] std::vector<Point> written_by(RegisterPlace first, int count) const override;
     [[nodiscard]] bool holds(FlowId flow, std::span<const double> numbers) const override;
 
 private:

@@ -5,6 +5,7 @@ serves all other requests.
 """
 import asyncio
 import itertools
+import logging
 import threading
 from collections.abc import Coroutine
 from concurrent.futures import Future
@@ -14,7 +15,7 @@ from typing import TYPE_CHECKING, Any
 from asyncua import ua
 from asyncua.common.utils import ServiceError
 from asyncua.server.uaprocessor import UaProcessor
-from asyncua.ua.ua_binary import nodeid_from_binary, struct_to_binary
+from asyncua.ua.ua_binary import nodeid_from_binary, struct_to_binary, uatcp_to_binary
 
 from .callers import say
 from .session import RECEPTION, Session
@@ -48,6 +49,16 @@ class Channel(UaProcessor):
     def has_part(self) -> bool:
         """Whether a request has come in part."""
         return bool(self._connection._incoming_parts)
+
+    async def process(self, header: ua.Header, body: Any) -> bool:
+        """asyncua passes over a chunk that fails its checks, and leaves the caller to wait on a broken channel."""
+        try:
+            return bool(await super().process(header, body))
+        except Exception as error:
+            logging.getLogger("asyncua").error("%s is cut off", self.name[0], exc_info=error)
+            refusal = ua.ErrorMessage(ua.StatusCode(Codes.BadSecurityChecksFailed), "")
+            self._transport.write(uatcp_to_binary(ua.MessageType.Error, refusal))
+            return False
 
     async def process_message(self, seqhdr: Any, body: Any) -> bool:
         if len(self._unanswered) >= self.iserver.max_pending_messages_per_connection:

@@ -23,7 +23,7 @@ from .callers import Caller, Folder, say
 from .channel import Channel
 from .feed import Feed
 from .front import Front
-from .grants import KEPT_S, Grants
+from .grants import KEPT_S, Grants, areas_of
 from .nodes import NAMESPACE, Nodes
 from .session import Session
 from .writes import Writer
@@ -33,6 +33,7 @@ POLICIES = [ua.SecurityPolicyType.Aes256Sha256RsaPss_SignAndEncrypt,
             ua.SecurityPolicyType.Aes128Sha256RsaOaep_SignAndEncrypt]
 ANYONE = Caller("an anonymous caller")
 REVIEW_S = 0.02
+SERVICE_REVIEW_S = 0.25
 # How long a busy thread may keep Python from the one that takes a write, each time that this needs it.
 SWITCH_S = 0.0005
 Codes = ua.StatusCodes
@@ -143,6 +144,15 @@ class PlantServer(InternalServer):
             if not grant or (grant.is_decided and not grant.is_given) or writer.closed.is_set():
                 self.writers.pop(key).closed.set()
 
+    async def review_service(self) -> None:
+        """Redundant callers choose a server by its ServiceLevel: from 200 on it is healthy, and at 1 it has no data."""
+        while True:
+            served, areas = len(await asyncio.to_thread(areas_of, self.plant)), len(getattr(self.plant, "areas", [""]))
+            level = 255 if served == areas else 1 + 198 * served // areas
+            await self.write_attribute_value(ua.NodeId(ua.ObjectIds.Server_ServiceLevel),
+                                             ua.DataValue(ua.Variant(level, ua.VariantType.Byte)))
+            await asyncio.sleep(SERVICE_REVIEW_S)
+
     def report_refusals(self) -> None:
         while self.refusals:
             self.plant.report_refusal(self.refusals.pop())
@@ -179,7 +189,8 @@ async def serve(settings: Settings, plant: Plant, folder: Folder) -> None:
         running.callback(inner.close_writers)
         await running.enter_async_context(server)
         say(f"serving {len(inner.nodes.tags)} flows on {url}, to the callers in {folder.trusted}; Ctrl-C stops")
-        duties = [asyncio.create_task(duty) for duty in (stopped.wait(), inner.feed.run(), inner.review_callers())]
+        duties = [asyncio.create_task(duty) for duty in
+                  (stopped.wait(), inner.feed.run(), inner.review_callers(), inner.review_service())]
         ended, _ = await asyncio.wait(duties, return_when=asyncio.FIRST_COMPLETED)
         for duty in duties:
             duty.cancel()
