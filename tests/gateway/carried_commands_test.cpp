@@ -94,6 +94,16 @@ TEST_F(CarriedCommand, ThatABlackoutTakesIsWarnedOfForJustThatTime) {
     EXPECT_FALSE(warns(1, 4s));
 }
 
+TEST_F(CarriedCommand, ThatABlackoutTakesIsWarnedOfThoughItsControllerWasOncePaused) {
+    cluster.client_stopped = true;
+    cluster.run_for(15s);
+    cluster.client_stopped = false;
+    cluster.run_for(5s);
+    sent_at = cluster.utc();
+    crash_with({0, 1, 2});
+    EXPECT_TRUE(warns(1));
+}
+
 TEST_F(CarriedCommand, IsWarnedOfIfItsGatewayIsCutOffWithItsController) {
     cluster.partition({0, cluster.client()});
     cluster.send(0, wire::Command{valve, 8, {1, 2, 3, 4, 5}, cluster[0].now() + 60ms, true});

@@ -69,6 +69,19 @@ TEST_F(FailSafeRows, TakeAValueThatWasTooLongForItsReportFromTheLists) {
     EXPECT_THAT(rows[1].payload, IsEmpty()) << "the valve's file has another value";
 }
 
+TEST_F(FailSafeRows, ThatAreReportedWithAndWithoutTheirValueAreOneWithIt) {
+    const Payload value{{1, 2, 3, 4, 5}, {Meaning::bare_float}};
+    for (const auto& [id, payload] : {std::pair{7, value}, {7, {}}, {8, {}}, {8, value}}) {
+        cluster.act(0, [&, id = id, payload = payload](WiredSide& side, Instant now) {
+            side.on_fail_safes(now,
+                               {{.flow = valve, .id = static_cast<FailSafeId>(id), .at = now, .payload = payload}});
+        });
+    }
+    cluster.run_for(1s);
+    const auto has_value = ::testing::Field(&wire::HistoryRow::payload, value);
+    EXPECT_THAT(stored_at(1), ::testing::ElementsAre(has_value, has_value));
+}
+
 // The valve fails safe as it is removed, and no gateway takes its device's key any more.
 TEST_F(FailSafeRows, KnownIssueOfAValveThatIsRemovedWithItsDeviceAreMissingWithNoWarning) {
     cluster.hear(0, valve);

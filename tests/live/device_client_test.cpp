@@ -43,6 +43,10 @@ TEST(DeviceClient, HoldsValvesToTheirLimitsAndLeavesThoseOfReadingsToTheLists) {
     setup.ranges[0].range.max = 200;
     device.set_setup(setup);
     EXPECT_EQ(refusal(valve.id), "");
+    setup.ranges[0].range.max = 120;
+    net::write_private_file(folder.path() / "PV-1.device", host::setup_text(setup));
+    const net::Ticker look(loop, 50ms, [] {});
+    EXPECT_TRUE(loop.run_until([&] { return refusal(valve.id) == "150 is over its max of 120"; }, 60s));
 }
 
 }  // namespace

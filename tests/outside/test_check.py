@@ -6,6 +6,7 @@ import json
 import shutil
 from collections.abc import Callable
 
+from check.gateway_rules import UNKNOWN_COMMANDS
 from check.judge import judge
 from check.record import Record, micros
 from doctoring import FIRST, RESTARTED, STANDBY, Doctoring, shifted
@@ -158,6 +159,14 @@ class CheckTest(Doctoring):
 
     def test_doubt_that_outlasts_the_power_cut(self) -> None:
         self.answer_emptily(62, -1e9, 1e9, doubt="who knows")
+        self.assert_caught("needless_doubt")
+
+    def test_doubt_of_commands_where_a_controller_died_alone(self) -> None:
+        zero_unix_s = json.loads((self.record / "run.json").read_text())["zero_unix_s"]
+        asked = str(micros(62))
+        span = [str(micros(zero_unix_s + time)) for time in (25, 27)]
+        self.doctor("history/prober.tsv", "commands", COMMANDS,
+                    lambda lines: [["commands", asked, COMMANDS, UNKNOWN_COMMANDS, "", *span, asked]])
         self.assert_caught("needless_doubt")
 
     def test_readings_that_wait_for_a_paused_gateway(self) -> None:

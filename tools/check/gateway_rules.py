@@ -6,13 +6,16 @@ from typing import NamedTuple
 import audit
 
 from check.plan import HALF_BLIND, LIMITED, REVOKED, SEATS
-from check.record import Answer, Record, Span, micros, overlaps
+from check.record import Answer, Record, Span, micros, overlaps, span_of
 from check.verdict import Verdict
 
 REPAIR = 10 * audit.SECOND
 # For a gateway to start, and for the others to dial it again.
 RECONNECT = 3 * audit.SECOND
 LONGEST_STALL = audit.SECOND // 2
+UNKNOWN_COMMANDS = "a controller and a gateway failed together, so commands that were sent at this time may be missing"
+# The 2 s of that warning, and a second for the gateways' date of the silence.
+TOGETHER = 3 * audit.SECOND
 
 
 class Absence(NamedTuple):
@@ -57,6 +60,18 @@ def possible_losses(record: Record, away: list[Absence]) -> list[tuple[int, Span
     return losses
 
 
+def unknown_commands(record: Record) -> list[Span]:
+    """Around each end of a controller with which two gateways crashed, or one fell silent."""
+    def near(spans: list[Span], time: int) -> bool:
+        return any(abs(start - time) <= TOGETHER for start, _ in spans)
+
+    splits = [span_of(fault) for fault in record.splits()]
+    silences = splits + [span for name in record.gateways for span in record.outages(name, "pause")]
+    ends = [start for seat in (*SEATS, "modbus") for start, _ in record.outages(seat) + splits]
+    return [(end - TOGETHER, end + TOGETHER) for end in ends
+            if near(silences, end) or sum(near(record.outages(name, "power_off"), end) for name in record.gateways) > 1]
+
+
 def check_doubts(record: Record, away: list[Absence], verdict: Verdict) -> None:
     def may_doubt(historian: str, answer: Answer) -> bool:
         unfit = {absence.gateway for absence in away
@@ -75,9 +90,13 @@ def check_doubts(record: Record, away: list[Absence], verdict: Verdict) -> None:
         return historian == REVOKED or ended or len(unfit) >= 2 or overlaps(known, answer.since, answer.until)
 
     losses = possible_losses(record, away)
+    unknown = unknown_commands(record)
     for historian, diary in record.historians.items():
         for kind, name in diary.lines.keys() - {("directory", "")}:
             for answer in record.answers(historian, kind, name):
+                if kind == "commands" and overlaps(unknown, answer.since, answer.until):
+                    reasons = (reason for reason in answer.doubt.split("; ") if reason != UNKNOWN_COMMANDS)
+                    answer = answer._replace(doubt="; ".join(reasons))
                 if not may_doubt(historian, answer):
                     verdict.expect("needless_doubt", not answer.doubt,
                                    f"{name}, asked by {historian} at {answer.asked} us: {answer.doubt}")

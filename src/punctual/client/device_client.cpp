@@ -95,6 +95,7 @@ struct DeviceClient::Parts {
             return;  // Someone is still copying it here.
         }
         set_keys(newer);
+        follow_limits(newer);
         // `renew` retires the former key once the new one is heard, and the copy that brought it may be only in memory.
         if (!setup.former.key || std::exchange(synced_key, setup.keys.device) == setup.keys.device) return;
         BackgroundWrite().start([file] {
@@ -109,6 +110,20 @@ struct DeviceClient::Parts {
         setup.keys = newer.keys;
         setup.former = newer.former;
         waker.enter([this](Instant now) { device.set_keys(now, {setup.keys.device, setup.former.key}); });
+    }
+
+    /// New limits need nothing of the application, unless they come with other values.
+    void follow_limits(const DeviceSetup& newer) {
+        if (!setup.is_same_transmitter(newer) || std::exchange(ranges_in_file, newer.ranges) == newer.ranges) return;
+        for (const auto& [flow, listed] : formats_in(newer)) {
+            const auto own = formats.find(flow);
+            if (own == formats.end() || !own->second.reads(listed.label().meaning)) continue;
+            const PayloadFormat& format = own->second;
+            own->second = {format.flow(), format.instrument(), listed.range(), revisions_of(setup.instruments, flow)};
+            if (listed.flow().direction != Direction::down) continue;
+            std::erase_if(setup.ranges, [id = flow](const FlowRange& range) { return range.flow == id; });
+            if (listed.range() != ValueRange{}) setup.ranges.push_back({flow, listed.range()});
+        }
     }
 
     void set_rows(std::vector<FlowEntry> flows, Instruments instruments) {
@@ -136,6 +151,7 @@ struct DeviceClient::Parts {
     Device device;
     net::Timer key_check;
     Key synced_key{};
+    std::vector<FlowRange> ranges_in_file = setup.ranges;
 };
 
 DeviceClient::DeviceClient(net::Loop& loop, const std::filesystem::path& setup_file, net::Connector radio,

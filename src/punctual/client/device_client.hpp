@@ -30,7 +30,8 @@ struct DeviceOptions {
 ///     loop.run();
 class DeviceClient {
 public:
-    /// Never lose or restore the device's boot counter. The client takes renewed keys from `setup_file` within 4 s.
+    /// Never lose or restore the device's boot counter. The client takes renewed keys and its valves' new limits from
+    /// `setup_file` within 4 s.
     DeviceClient(net::Loop& loop, const std::filesystem::path& setup_file, net::Connector radio,
                  DeviceListener& listener, const DeviceOptions& options = {});
     /// Leaves the fail-safe actions that are still unreported beside `setup_file`, for the next client to report.

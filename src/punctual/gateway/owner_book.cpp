@@ -46,6 +46,17 @@ void OwnerBook::on_link_down(LinkId link) {
     }
 }
 
+NumberSet OwnerBook::valves_of(LinkId link) const {
+    NumberSet found;
+    for (const auto& [id, valve] : valves_) {
+        const auto entry = valve.entries.find(link);
+        if (entry == valve.entries.end()) continue;
+        const wire::Stance stance = entry->second.interest.stance;
+        if (is_holding(stance) || is_asking(stance)) found.add(number(id));
+    }
+    return found;
+}
+
 void OwnerBook::set_running(LinkId link, bool is_running) {
     if (std::exchange(controllers_.at(link).is_running, is_running) == is_running) return;
     for (const auto& [id, valve] : valves_) {

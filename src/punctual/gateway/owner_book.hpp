@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 
+#include "punctual/wire/number_set.hpp"
 #include "punctual/wire/ownership.hpp"
 #include "punctual/wire/wire.hpp"
 
@@ -41,6 +42,9 @@ public:
     [[nodiscard]] wire::Owner owner(FlowId valve) const {
         return valves_.contains(valve) ? owner_of(valve, LinkId{}) : wire::Owner{};
     }
+
+    /// Those that the controller holds or asks for. It may command one before this gateway hears that it has won.
+    [[nodiscard]] NumberSet valves_of(LinkId link) const;
 
     /// Casts the votes that are due, and tells the controllers what has changed. See `wire::Owners` for `votes`.
     void advance(Instant now, bool votes);

@@ -36,19 +36,16 @@ struct SavedValves {
     static auto fields(auto& self) { return std::tie(self.instance, self.valves); }
 };
 
-/// Returns true if that changes the set.
-bool set_member(NumberSet& flows, FlowId flow, bool is_member) {
-    if (flows.contains(number(flow)) == is_member) return false;
-    NumberSet one;
-    one.add(number(flow));
-    is_member ? flows.add(number(flow)) : flows.remove(one);
-    return true;
-}
-
 /// Keeps a controller's `flows` up to date, and returns true if they have changed.
 bool note_state(NumberSet& flows, FlowId flow, FlowState state) {
-    const bool is_admitted = state == FlowState::admitted;
-    return (is_admitted || state == FlowState::closed) && set_member(flows, flow, is_admitted);
+    const bool had = flows.contains(number(flow));
+    if (!had && state == FlowState::admitted) flows.add(number(flow));
+    if (had && state == FlowState::closed) {
+        NumberSet closed;
+        closed.add(number(flow));
+        flows.remove(closed);
+    }
+    return flows.contains(number(flow)) != had;
 }
 
 }  // namespace
@@ -86,16 +83,17 @@ void SilentControllers::on_message(Instant now, const wire::Hello& controller, c
             if (row.kind == wire::RowKind::status)
                 has_changed |= note_state(known.flows, row.flow, static_cast<FlowState>(row.code));
         }
-    } else if (const auto* news = std::get_if<wire::Interests>(&message)) {
-        for (const wire::Interest& interest : news->interests) {
-            // The valve may be commanded as soon as it is granted, before this gateway hears of that.
-            const bool may_command = is_holding(interest.stance) || is_asking(interest.stance);
-            has_changed |= set_member(known.valves, interest.valve, may_command);
-        }
     }
     // The note then shares a sync with the row that says `admitted`.
     if (has_changed) save(now);
     if (!known.is_idle()) save_at_ = std::min(save_at_, saved_at_ + note_period - beat_period);
+}
+
+void SilentControllers::set_valves(Instant now, std::uint64_t controller, NumberSet valves) {
+    Known& known = known_.at(controller);
+    if (known.valves == valves) return;
+    known.valves = std::move(valves);
+    save(now);
 }
 
 std::vector<wire::ControllerSilence> SilentControllers::silences(Instant now) const {

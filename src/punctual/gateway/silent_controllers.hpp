@@ -24,6 +24,8 @@ public:
 
     /// Call it with every message from a client that commands.
     void on_message(Instant now, const wire::Hello& controller, const wire::ToGateway& message);
+    /// Call it after `on_message`, at each of its beats and whenever they change.
+    void set_valves(Instant now, std::uint64_t controller, NumberSet valves);
     /// For `wire::Pong`.
     [[nodiscard]] std::vector<wire::ControllerSilence> silences(Instant now) const;
     /// Call it at each beat. Gives the rows to store now, of one controller at a time, and none unless the

@@ -57,8 +57,11 @@ std::vector<TimeSpan> dates_of(const HistoryRow& reading) {
 
 bool is_copy(const HistoryRow& first, const HistoryRow& second) {
     // Labels are not compared. Old stores have copies of a row that earlier gateways labelled at different times.
-    if (first.kind != second.kind || first.payload != second.payload) return false;
-    if (first.kind == RowKind::fail_safe) return true;
+    if (first.kind != second.kind) return false;
+    // One report of an action may have had its value, and another only a digest that the lists did not fit.
+    if (first.kind == RowKind::fail_safe)
+        return first.payload == second.payload || first.payload.empty() || second.payload.empty();
+    if (first.payload != second.payload) return false;
     if (first.kind == RowKind::audit) return tell_the_same(first, second);
     if (first.kind != RowKind::arrival) {
         return std::tie(first.at, first.uncertainty, first.code, first.text) ==
@@ -90,7 +93,10 @@ void take_earlier_date(HistoryRow& kept, const HistoryRow& copy) {
 }
 
 void add_once(std::map<Serial, HistoryRow>& rows, HistoryRow row) {
-    if (const auto kept = rows.find(row.serial); kept != rows.end()) return take_earlier_date(kept->second, row);
+    if (const auto kept = rows.find(row.serial); kept != rows.end()) {
+        if (kept->second.payload.empty()) kept->second.payload = row.payload;
+        return take_earlier_date(kept->second, row);
+    }
     const Serial serial = row.serial;
     rows.emplace(serial, std::move(row));
 }
@@ -101,6 +107,8 @@ void add_once(HistoryRows& rows, HistoryRow row) {
     if (copy != alike.end()) {
         take_earlier_date(*copy, row);
         take_earlier_date(row, *copy);
+        if (row.payload.empty()) row.payload = copy->payload;
+        if (copy->payload.empty()) copy->payload = row.payload;
         if (row.kind == RowKind::arrival) {
             if (((copy->code | row.code) & after_clock_step) != 0) take_dates(*copy, row);
             copy->code |= row.code;
