@@ -122,6 +122,8 @@ A run that breaks a rule of the swarm's ledger always fails.
 ## Details that the manual leaves out
 
 Seeds from 1,000,000 on may also give devices old files.
+Seeds from 3,000,000 on have disks that pack, under a limit of size within which every row fits once it is packed. So the usual rules judge a row that goes for size. Where no disk is lost, reads also fail for up to 4 s.
+The simulator packs only sizes, and no trial fills its limit. `RealStores` does both on real stores.
 
 | failure | means |
 |---|---|

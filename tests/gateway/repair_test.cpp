@@ -101,6 +101,38 @@ TEST(Repair, AnOldDiskCatchesUp) {
     EXPECT_EQ(cluster.on_disk(2), before);
 }
 
+/// The parameters are whether the disk is old or empty, and how long its reads take, so that catching up can end
+/// at any point of an answer.
+class CatchingUp : public ::testing::TestWithParam<std::tuple<bool, int>> {};
+INSTANTIATE_TEST_SUITE_P(Repair, CatchingUp, ::testing::Combine(::testing::Bool(), ::testing::Values(1, 30, 200)));
+
+TEST_P(CatchingUp, NeverPassesOffAShortAnswerAsWhole) {
+    const auto [is_old, read_ms] = GetParam();
+    Cluster cluster(3);
+    cluster.run_with_readings(15s, 3ms);
+    const DiskImage old = is_old ? cluster[0].disk : DiskImage{};
+    cluster.run_with_readings(25s, 3ms);
+    cluster.run_for(10ms);
+    cluster[0].read_time = read_ms * 1ms;
+    for (const std::size_t donor : {1, 2}) cluster[donor].read_time = 100ms;
+    int warned = 0;
+    for (Duration asked_after = 0s; asked_after < 1500ms; asked_after += 70ms) {
+        cluster.power_off(0);
+        cluster[0].disk = old;
+        cluster.start(0);
+        cluster.run_for(asked_after);
+        const wire::HistoryReply reply =
+            cluster.ask(0, {1, sensor, wire::RowKind::arrival, {}, cluster.utc(), 0, 50'000});
+        const std::size_t due = reply.more ? reply.rows.back().serial + 1 : cluster.heard.size();
+        warned += reply.gap.empty() ? 0 : 1;
+        EXPECT_TRUE(reply.rows.size() == due || !reply.gap.empty()) << to_ms(asked_after);
+        cluster.run_for(8s);
+        ASSERT_TRUE(cluster[0].counters().caught_up);
+    }
+    EXPECT_GT(warned, 0);
+    EXPECT_EQ(cluster.history(0).gap, "");
+}
+
 TEST(Repair, ATornWriteIsFetchedAgain) {
     Cluster cluster(3);
     const Serial serial = cluster.hear(0);

@@ -4,13 +4,15 @@ import os
 import re
 import resource
 import signal
+import socket
 import sqlite3
 import subprocess
 import time
 import urllib.request
 from pathlib import Path
 
-from live_plant import FLOWS, ServingTest, eventually
+from known_issue import equal_to, expect_known_issue
+from live_plant import FLOWS, ServingTest, call_gateway, eventually
 
 
 class DevicesDisk(ServingTest):
@@ -56,6 +58,27 @@ class FailedDisk(ServingTest):
         (self.folder / "loop").replace(mark)
         eventually(lambda: not mark.is_symlink() or self.gateway.poll())
         self.assertIsNone(self.gateway.poll())
+
+    def test_known_issue_it_takes_calls_while_a_read_of_its_folder_hangs(self) -> None:
+        def takes_a_call() -> bool:
+            with contextlib.suppress(TimeoutError), call_gateway(self.state / "clients/operator", "GW-1"):
+                return True
+            return False
+
+        def open_once_it_reads() -> int | None:
+            with contextlib.suppress(OSError):
+                return os.open(self.folder / "credential.pem", os.O_WRONLY | os.O_NONBLOCK)
+            return None
+
+        eventually(lambda: self.has_metric("serving"))
+        self.addCleanup(socket.setdefaulttimeout, None)
+        socket.setdefaulttimeout(10)
+        self.assertTrue(takes_a_call())
+        os.mkfifo(self.folder / "pipe", 0o600)
+        (self.folder / "pipe").replace(self.folder / "credential.pem")
+        self.addCleanup(os.close, eventually(open_once_it_reads))
+        expect_known_issue(takes_a_call(), right=equal_to(True), at_worst=equal_to(False))
+        self.gateway.kill()
 
     def test_a_restart_is_refused_while_the_store_takes_no_writes(self) -> None:
         self.fail_writes_beyond(1000)

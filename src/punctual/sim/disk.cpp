@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "punctual/core/check.hpp"
+#include "punctual/gateway/segment_index.hpp"
 
 namespace punctual::sim {
 namespace {
@@ -14,6 +15,8 @@ constexpr Duration stalled_sync = 20ms;
 constexpr double stall_chance = 0.001;
 constexpr Duration least_read = 200us;
 constexpr std::size_t read_bytes_per_us = 200;
+// Slower than repair.
+constexpr Duration time_to_pack = 300ms;
 
 /// Returns the notes that undo the change.
 Notes change_notes(Notes& notes, Notes changes) {
@@ -27,10 +30,11 @@ Notes change_notes(Notes& notes, Notes changes) {
 
 }  // namespace
 
-Disk::Disk(Agenda& agenda, Process& process, Random random)
+Disk::Disk(Agenda& agenda, Process& process, Random random, bool packs)
     : agenda_(agenda),
       process_(process),
       random_(random),
+      packs_(packs),
       write_timer_(agenda, [this] { finish_write(); }),
       read_timer_(agenda, [this] { finish_read(); }) {}
 
@@ -99,11 +103,24 @@ void Disk::write(StoreWrite write) {
 
 void Disk::read(const StoreRead& read) {
     check(!read_, "a disk has one read under way at a time");
-    read_ = read_now(read);
+    read_ = reads_fail_ ? std::vector<StoreEntry>{} : read_now(read);
     if (read.flow && read_->size() < read.to - read.from) read_->push_back({read.to - 1, {}});
     std::size_t bytes = 0;
     for (const StoreEntry& entry : *read_) bytes += entry.bytes.size();
     read_timer_.set(agenda_.now() + least_read + Duration(bytes / read_bytes_per_us));
+}
+
+std::vector<PackedSegment> Disk::take_packed() {
+    if (!packs_ || reads_fail_ || agenda_.now() < packs_at_) return {};
+    packs_at_ = agenda_.now() + time_to_pack;
+    for (const auto& [name, note] : image_.notes) {
+        const std::optional<Segment> segment = listed_segment(name, note);
+        if (!segment || segment->form.is_packed) continue;
+        std::uint64_t bytes = 0;
+        visit(segment->from, segment->to, [&](LogPosition /*position*/, ByteView entry) { bytes += entry.size(); });
+        return {{segment->from, bytes / packing_ratio}};
+    }
+    return {};
 }
 
 Duration Disk::sync_time() {

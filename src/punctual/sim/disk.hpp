@@ -16,7 +16,10 @@ public:
     /// How far back `put_back` goes.
     static constexpr Duration old_age = event::PowerOff::old_disk_age;
 
-    Disk(Agenda& agenda, Process& process, Random random);
+    /// Only sizes are packed, and far more than real ones, so that a limit can lie well between the two sizes.
+    static constexpr std::uint64_t packing_ratio = 64;
+
+    Disk(Agenda& agenda, Process& process, Random random, bool packs = false);
 
     void attach(StoreHost& host) { host_ = &host; }
     /// Drops or tears the write that is under way.
@@ -41,6 +44,8 @@ public:
     /// While there are more `fill`s than `free`s, writes fail.
     void fill() { ++fills_; }
     void free() { --fills_; }
+    /// Meanwhile `read` finds nothing, and nothing is packed.
+    void fail_reads(bool fails) { reads_fail_ = fails; }
 
     [[nodiscard]] bool writing() const { return write_.has_value(); }
     /// Is told of each entry at the instant that it becomes durable.
@@ -51,6 +56,8 @@ public:
     std::vector<StoreEntry> read_now(const StoreRead& read) override;
     void write(StoreWrite write) override;
     void read(const StoreRead& read) override;
+    [[nodiscard]] bool packs() const override { return packs_; }
+    std::vector<PackedSegment> take_packed() override;
 
 private:
     using Range = std::pair<LogPosition, LogPosition>;
@@ -86,6 +93,9 @@ private:
     std::deque<Undo> undos_;  ///< For the last `old_age`.
     std::multiset<Duration> slow_syncs_;
     int fills_ = 0;
+    bool reads_fail_ = false;
+    bool packs_;
+    TrueTime packs_at_;
     std::function<void(ByteView)> tap_;
 
     std::optional<StoreWrite> write_;

@@ -12,7 +12,8 @@ constexpr std::size_t devices_for_threads = 200;
 
 GatewayNode::GatewayNode(World& world, std::size_t index)
     : Station(world, index),
-      disk_(world.agenda, *this, Random(random().bits())),
+      // Packing matters only under a limit of size that a run can reach.
+      disk_(world.agenda, *this, Random(random().bits()), world.options.gateway.retention.bytes < Retention{}.bytes),
       processor_(world.agenda, *this,
                  world.devices.size() >= devices_for_threads ? world.options.spare_cores : nullptr),
       port_(world.network.add_port(*this, {.gateway = entry().address, .name = name()})) {

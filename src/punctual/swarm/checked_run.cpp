@@ -67,6 +67,9 @@ void CheckedRun::schedule(const Mishap& mishap) {
     switch (mishap.kind) {
         case Mishap::Kind::full_disk:
             return during([gateway] { gateway->disk().fill(); }, [gateway] { gateway->disk().free(); });
+        case Mishap::Kind::failing_reads:
+            return during([gateway] { gateway->disk().fail_reads(true); },
+                          [gateway] { gateway->disk().fail_reads(false); });
         case Mishap::Kind::broken_links:
             return during([this, gateway] { simulation_.network().reset_links(gateway->port()); }, [] {});
         case Mishap::Kind::planned_stop:

@@ -10,9 +10,9 @@ namespace {
 constexpr std::array disk_names{"kept", "empty", "old"};
 constexpr std::array folder_fault_names{"backed up", "restored", "new machine", "damaged", "rolled back in place"};
 constexpr std::array<const char*, number(Mishap::Kind::count)> mishap_names{
-    "full disk",       "broken links",   "replays",      "controller off",     "controller paused",
-    "standby off",     "planned stop",   "replaced",     "standby apart from", "controller mute",
-    "controller deaf", "standby paused", "historian off"};
+    "full disk",       "broken links",   "replays",       "controller off",     "controller paused",
+    "standby off",     "planned stop",   "replaced",      "standby apart from", "controller mute",
+    "controller deaf", "standby paused", "historian off", "failing reads"};
 
 /// Devices and flows are given by their places, which end their names.
 std::string list(const auto& values) { return fmt::format("[{}]", fmt::join(values, " ")); }
@@ -82,7 +82,8 @@ std::string describe(const Trial& trial) {
                        std::visit([](const auto& what) { return text(what); }, event.what));
     }
     for (const auto& [kind, at, lasts, gateway, devices] : trial.mishaps) {
-        const bool of_gateway = kind <= Mishap::Kind::broken_links || kind == Mishap::Kind::planned_stop;
+        const bool of_gateway = kind <= Mishap::Kind::broken_links || kind == Mishap::Kind::planned_stop ||
+                                kind == Mishap::Kind::failing_reads;
         const std::string where = of_gateway        ? fmt::format(": [{}]", gateway)
                                   : devices.empty() ? ""
                                                     : ": " + list(devices);
@@ -97,6 +98,8 @@ std::string describe(const Trial& trial) {
     if (const Duration age = trial.options.gateway.retention.age; age < trial.scenario.duration)
         faults.emplace(std::pair{0s, trial.scenario.duration},
                        fmt::format("rows are kept for {:g} s", to_seconds(age)));
+    if (const std::uint64_t bytes = trial.options.gateway.retention.bytes; bytes < Retention{}.bytes)
+        faults.emplace(std::pair{0s, trial.scenario.duration}, fmt::format("disks pack, and keep {} bytes", bytes));
     for (const auto& [span, what] : faults) {
         lines += fmt::format("  {:8.4f} to {:8.4f} s  {}\n", to_seconds(span.first),
                              to_seconds(span.first + span.second), what);

@@ -88,7 +88,8 @@ Spans gateway_troubles(const Trial& trial) {
         }
     }
     for (const Mishap& mishap : trial.mishaps) {
-        if (mishap.kind == Mishap::Kind::full_disk) troubles.push_back(mishap.span());
+        if (mishap.kind == Mishap::Kind::full_disk || mishap.kind == Mishap::Kind::failing_reads)
+            troubles.push_back(mishap.span());
     }
     // A gateway that comes back to the lists was only away.
     for (const Event& outage : outages_of_unlisted(trial)) {

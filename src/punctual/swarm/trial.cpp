@@ -8,6 +8,7 @@
 #include "punctual/swarm/hardships.hpp"
 #include "punctual/swarm/lost_pasts.hpp"
 #include "punctual/swarm/old_files.hpp"
+#include "punctual/swarm/tight_stores.hpp"
 #include "punctual/swarm/upheavals.hpp"
 
 namespace punctual::swarm {
@@ -270,6 +271,8 @@ Trial draw_trial(std::uint64_t seed) {
     if (stores_dice.chance(0.4)) draw_upheavals(stores_dice, trial);
     Dice files_dice(mix(seed, "old files"));
     if (seed >= first_seed_with_old_files && files_dice.chance(0.3)) draw_old_files(files_dice, trial);
+    Dice size_dice(mix(seed, "tight stores"));
+    if (seed >= first_seed_with_tight_stores) draw_tight_stores(size_dice, trial);
     return trial;
 }
 

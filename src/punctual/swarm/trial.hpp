@@ -29,6 +29,7 @@ struct Mishap {
         controller_deaf,
         standby_paused,
         historian_off,  ///< The observer that asks for history.
+        failing_reads,  ///< Of the gateway's disk, but for those of a start.
         count
     };
     Kind kind = Kind::full_disk;

@@ -30,3 +30,5 @@ plant_bug(warning_of_a_loss_at_every_date gateway/store_tracker.cpp
     "!loss.span.overlaps(stored)" "false" history_endless_warning)
 plant_bug(forgetting_fail_safes_in_silence mesh/ends/valve_note.cpp
     "flash.read_valve_note(flow)" "0" history_lacks_fail_safe)
+plant_bug(counting_a_read_pack_as_unpacked gateway/batch_log.cpp
+    "    index_.take(listed)" "    segment.bytes = 256 << 10, index_.take(listed)" unreplicated)
