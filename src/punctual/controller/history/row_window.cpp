@@ -29,7 +29,9 @@ RowWindow::Rows& RowWindow::Flow::rows_of(RowKind kind) {
 
 bool RowWindow::Place::operator>(const Place& other) const {
     if (at != other.at) return at > other.at;
-    const auto key = [](const HistoryRow& row) { return std::tie(row.flow, row.serial, row.text, row.uncertainty); };
+    const auto key = [](const HistoryRow& row) {
+        return std::tie(row.flow, row.serial, row.at, row.text, row.uncertainty);
+    };
     return key(held->second.row) > key(other.held->second.row);
 }
 
