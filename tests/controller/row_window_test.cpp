@@ -48,6 +48,23 @@ TEST(RowWindow, GivesACommandWhoseReceiptsHaveTwoDoubtfulDatesFarApart) {
     EXPECT_EQ(page.rows[0].at, UtcTime(200s + 1ms));
 }
 
+TEST(RowWindow, GivesACommandWhoseReceiptGivesWayToItThoughItIsNearTheGatewaysRow) {
+    const HistoryScan scan;
+    const Directory lists;
+    NumberSet valves;
+    valves.add(0);
+    RowWindow window(scan, lists, valves);
+    using enum RowWindow::Standing;
+    window.add({.serial = 7, .at = UtcTime(100s), .uncertainty = 7s}, due);
+    window.add({.kind = RowKind::carried, .serial = 7, .at = UtcTime(103s)}, due);
+    window.add({.kind = RowKind::command, .serial = 7, .at = UtcTime(106s)}, due);
+
+    HistoryPage page;
+    window.take(UtcTime(300s), UtcTime(300s), page);
+    ASSERT_EQ(page.rows.size(), 1U);
+    EXPECT_EQ(page.rows[0].at, UtcTime(106s));
+}
+
 TEST(RowWindow, GivesTheSameOneOfTwoSilencesWhicheverComesFirst) {
     const HistoryScan scan{.kind = RowKind::status};
     const Directory lists;

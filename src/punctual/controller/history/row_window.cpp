@@ -60,9 +60,9 @@ bool RowWindow::gives_way(const HistoryRow& row, const HistoryRow& other) const 
 }
 
 bool RowWindow::ignores(const HistoryRow& row, const HistoryRow& other, const Rows& rows) const {
-    if (!is_far(row, other) || !is_misdated(other)) return false;
+    if (!is_misdated(other)) return false;
     const auto [first, last] = rows.equal_range(row.serial);
-    return !is_misdated(row) ||
+    return (is_far(row, other) && !is_misdated(row)) ||
            std::any_of(first, last, [&](const auto& third) { return gives_way(other, third.second.row); });
 }
 

@@ -73,7 +73,7 @@ private:
     /// Of two rows of a group that are far apart, only the one with `distant_dates` tells where the other is. So that
     /// one gives way, and the other takes no notice of it.
     [[nodiscard]] bool gives_way(const HistoryRow& row, const HistoryRow& other) const;
-    /// Nor does any row take notice of a distant one that has given way to a third.
+    /// Nor does any row take notice of one that gives way to a third.
     [[nodiscard]] bool ignores(const HistoryRow& row, const HistoryRow& other, const Rows& rows) const;
     void give(const Place& place, UtcTime settled, HistoryPage& page);
     void give_reading(const Place& place, HistoryPage& page);
