@@ -34,3 +34,15 @@ A row that holds only a cursor would have needed no second file, but every reade
 
 A gateway can't know that its clock did not step while it was off, so each row of its first 5 s names other dates at which a copy may be. Dropping those dates in the gateway would not mend stored rows. The scan now stops at such a row, reads the other dates, and goes on.
 It reads for at most 5 s of rows at a time: whether a distant copy has been given out must not change before the row's own turn.
+
+The first form of this lost commands when clocks were hours apart, and about one swarm trial in 200 showed it: see [the bug](bugs/scan-drops-a-command-with-two-doubtful-receipts.md).
+"Gives way" and "was given" are one state in the window, which is the root of both of its forms.
+
+## Speed
+
+`tools/time_history.py`, `--kind readings`, 2.3 million rows, old and new in turn on two cores of a busy host. The client's processor time was 5.8, 7.1 and 5.8 s with d508a24b, and 5.3, 5.6 and 5.4 s after these changes. That shows no cost, and is too noisy to show a gain.
+
+## What is left of the two merges
+
+Queries still have their own reader. `ScannedSwarm` holds the two against each other: the same rows, and for an export the order, quality, outcome and issuer too.
+To make a query a scan of one flow, a scan needs the store's index by flow, a limit with an order by serials, and several feeds for each client. The audit trail's archive must stay apart.

@@ -99,7 +99,7 @@ class Export(ServingTest):
         eventually(lambda: all(map(whole_rows, files.values())))
         (self.plant / "flows.csv").write_text(FLOWS + "TT-1.PV,PT-1,up,200,500,0.9\n")
         self.attempt("apply", self.plant)
-        added = eventually(lambda: self.attempt("history", "TT-1.PV")[4:])[0]
+        added: dict[str, str] = eventually(lambda: self.attempt("history", "TT-1.PV")[4:])[0]
         for file in files.values():
             eventually(lambda: whole_rows(file)[-1]["time"] > added["time"])
         self.assertEqual({row["flow"] for row in whole_rows(files["receipts"])}, {"PV-1.OUT"})
