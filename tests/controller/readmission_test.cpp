@@ -26,6 +26,24 @@ TEST_F(Readmission, WaitsWhileTheLatestReadingIsOlderThanTheBudgetLasts) {
     EXPECT_EQ(seat.state(pressure), FlowState::admitted);
 }
 
+TEST_F(Readmission, OfAFastSensorWaitsLongerAtEachRelapse) {
+    directory.flows[number(pressure)].spec.period = 50ms;
+    const Seat& seat = add({pressure});
+    const auto until = [&](FlowState state, const std::function<void(int)>& step) {
+        const Instant from = now;
+        for (int i = 0; i < 2000 && seat.state(pressure) != state; ++i) repeat(1, 50ms, step);
+        EXPECT_EQ(seat.state(pressure), state);
+        return now - from;
+    };
+    const auto sends = [&](int /*turn*/) { sample(pressure); };
+    until(FlowState::admitted, sends);
+    // A silence in which nothing is sent costs no miss, so the trial soon earns all that the flow owes.
+    for (const Duration wait : {2s, 8s, 16s}) {
+        until(FlowState::degraded, [](int /*turn*/) {});
+        EXPECT_GT(until(FlowState::admitted, sends), wait - 100ms);
+    }
+}
+
 TEST_F(Readmission, ComesToAFastValveWhoseBundledReceiptsOutlastWhatIsLeftOfItsBudget) {
     FlowSpec& spec = directory.flows[number(valve)].spec;
     spec.period = spec.min_period = 50ms;
