@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "gateway/cluster.hpp"
+#include "punctual/gateway/checkpoint_shelf.hpp"
 #include "punctual/gateway/stored_format.hpp"
 
 namespace punctual::testing {
@@ -59,7 +60,7 @@ TEST(Rights, AReaderReadsAndChangesNothing) {
     changed.version = 2;
     cluster.send(0, command(cluster, 1, 60ms));
     cluster.propose(0, changed);
-    cluster.send(0, wire::Checkpoints{{{sensor, 9, {1}}}});
+    cluster.send(0, wire::Checkpoints{{{valve, 9, {1}}}});
     cluster.send(0, wire::Claims{"viewer", {{valve}}});
     cluster.send(0, wire::Notes{1, {{valve, wire::RowKind::command}}});
     cluster.hear(0);
@@ -220,6 +221,40 @@ TEST(Checkpoints, TheHighestSurvivesARestart) {
     const auto kept = last_from<wire::Checkpoints>(cluster, 0).value().checkpoints;
     ASSERT_EQ(kept.size(), 1);
     EXPECT_THAT(kept[0].state, ElementsAre(2));
+}
+
+TEST(Checkpoints, OfAReaderGoToNoDiskAndNoController) {
+    Cluster cluster(3);
+    cluster.send(0, wire::Checkpoints{{{sensor, 9, {1}}}});
+    cluster.run_for(200ms);
+    cluster.received.clear();
+    cluster.act(0, [&](WiredSide& side, Instant now) {
+        side.on_link_up(now, LinkId{1001}, {.name = "reader", .may_read = true});
+        Buffer bytes;
+        for (const wire::ToGateway& word :
+             std::vector<wire::ToGateway>{wire::Hello{71, "reader", true}, wire::Checkpoints{{{sensor, 99, {2}}}}})
+            side.on_link_message(now, LinkId{1001}, encode_message<wire::ToGateway>(bytes, word));
+    });
+    cluster.run_for(200ms);
+    EXPECT_FALSE(last_from<wire::Checkpoints>(cluster, 0));
+    power_cycle(cluster, 0);
+    cluster.run_for(2ms);
+    EXPECT_THAT(last_from<wire::Checkpoints>(cluster, 0).value().checkpoints.at(0).state, ElementsAre(1));
+}
+
+TEST(Checkpoints, OfObserversTakeBoundedRoom) {
+    CheckpointShelf shelf;
+    const auto count = [&] {
+        std::size_t checkpoints = 0;
+        for (const wire::Checkpoints& list : shelf.all()) checkpoints += list.checkpoints.size();
+        return checkpoints;
+    };
+    for (std::uint64_t observer = 0; observer < 20; ++observer) shelf.keep(observer / 2, {sensor, observer, {1}});
+    EXPECT_EQ(count(), 4);
+    EXPECT_EQ(shelf.all().at(0).checkpoints.back().next_serial, 19);
+    const std::vector<std::uint8_t> largest(wire::max_checkpoint_bytes);
+    for (std::uint16_t flow = 1; flow < 2000; ++flow) shelf.keep(1, {FlowId{flow}, 1, largest});
+    EXPECT_EQ(count(), 4 + (std::size_t{16} << 20) / largest.size());
 }
 
 TEST(SerialBlocks, ReachEveryGatewayAndSurviveABlackout) {

@@ -71,5 +71,17 @@ TEST_F(SlowCheckpoints, MarkNoValveThatIsOnTime) {
     EXPECT_TRUE(held(valve, 25s, 60s));
 }
 
+// Each promise ends for want of a checkpoint's answer, and all its readings miss.
+TEST_F(SlowCheckpoints, ExcuseOnlyThreeMarksOfASensorThatKeepsMissing) {
+    for (int i = 0; i < 3; ++i) gateway(0, 0);
+    std::vector<FlowId> sensors;
+    for (int i = 0; i < 8; ++i)
+        sensors.push_back(flow(0.9, 0, {.period = 1s, .deadline = 1100ms + i * 100ms, .q = 0.98}));
+    happens(25s, 150s, event::SlowDisk{{0, 1, 2}, 900ms});
+    begin(243s);
+    end();
+    EXPECT_LT(held_from(sensors, 240s), 235);
+}
+
 }  // namespace
 }  // namespace punctual

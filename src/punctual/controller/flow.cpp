@@ -389,7 +389,8 @@ void Flow::on_marked() {
     if (!ledger_.has_marks() && 3 * budget_left() > 2 * budget_) trial_.on_first_mark(around_.now);
     trial_.stop(around_.now);
     ledger_.marked(around_.now, aside_from, plant_wide ? Ledger::Mark::nothing : own);
-    plant_wide ? stretches_.clear() : stretches_.marked(around_.now, aside_from);
+    // Slow disks can mark a flow for ever with nothing changing. A gateway that returns clears the stretches.
+    cause == Cause::other_controller ? stretches_.clear() : stretches_.marked(around_.now, aside_from);
     // A mark can follow its misses by this long, so they may be from before the plant changed.
     pardoned_ = around_.now <= pardoned_at_ + aside;
     marked_ = true;
@@ -610,7 +611,15 @@ void Flow::save_again() {
     const bool waits = open_ && (past_.since_loss().loss > 0 || (budget_left() < reserve(budget_) && assumed() > 0) ||
                                  unproven_path() != Cause::none);
     const bool has_record = stamp_ > 0 || may_promise() || spec_.direction == Direction::down || waits;
-    if (around_.observer() || !has_record || std::exchange(to_be_saved_, true)) return;
+    if (around_.observer()) {
+        // An observer saves only its own misses of a sensor, and at once, since it may exit without notice.
+        const bool has_missed = stamp_ > 0 || escrow_.missed_since_saving() > 0 || unsaved().if_cut_off > 0;
+        if (around_.config.mirror || spec_.direction == Direction::down || !has_missed) return;
+        around_.checkpoint_awaited = true;
+    } else if (!has_record) {
+        return;
+    }
+    if (std::exchange(to_be_saved_, true)) return;
     around_.unsaved.at(number(spec_.direction)).push_back(spec_.id);
 }
 

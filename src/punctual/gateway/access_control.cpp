@@ -37,7 +37,10 @@ bool AccessControl::admit(Instant now, Client& client, wire::ToGateway& message)
         } else if constexpr (is_one_of<Message, DirectoryUpdate>) {
             return require(now, client, permit.may_configure && !client.scope.is_limited(), "change the plant");
         } else {
-            if (!require(now, client, permit.may_command, "act as a controller")) return false;
+            // An observer's checkpoints are kept apart, and reach only the observers that have its credential.
+            const bool is_own_budget = is_one_of<Message, Checkpoints, CheckpointsKept, CheckpointsWithheld> &&
+                                       client.hello && client.hello->observer;
+            if (!require(now, client, permit.may_command || is_own_budget, "act as a controller")) return false;
             if constexpr (is_one_of<Message, Grants>) {
                 std::erase_if(said.grants, [&](const Grant& grant) {
                     return grant.state != FlowState::closed && !client.scope.has(grant.flow);
@@ -120,6 +123,12 @@ bool AccessControl::vet(Instant now, const Client& client, wire::Claims& claims)
 }
 
 bool AccessControl::vet(Instant now, const Client& client, wire::Checkpoints& news) {
+    const auto is_of_valve = [this](const wire::Checkpoint& saved) {
+        const FlowSpec* flow = gateway_.directory.find(saved.flow);
+        return flow != nullptr && flow->direction == Direction::down;
+    };
+    const bool is_allowed = client.peer.permit.may_command || std::ranges::none_of(news.checkpoints, is_of_valve);
+    if (!require(now, client, is_allowed, "act as a controller")) return false;
     std::erase_if(news.checkpoints, [&](const wire::Checkpoint& saved) {
         return !client.scope.had_lately(saved.flow) || would_oust(now, client, saved.flow, term_of(saved.next_serial));
     });

@@ -7,6 +7,8 @@ namespace {
 
 constexpr const char* terms_note = "valve-terms";
 
+bool observes(const Clients::Client& client) { return client.hello && client.hello->observer; }
+
 }  // namespace
 
 CheckpointKeeper::CheckpointKeeper(const GatewayConfig& config, const Notes& notes, const Neighbours& neighbours)
@@ -69,6 +71,9 @@ void CheckpointKeeper::on_hello(Instant now, const Clients::Client& client) {
         });
         if (!blocks.empty()) all.push_back(CheckpointList::of({std::move(blocks)}));
     }
+    if (const auto shelf = shelves_.find(client.peer.name); shelf != shelves_.end() && observes(client)) {
+        for (const wire::Checkpoints& list : shelf->second.all()) all.push_back(CheckpointList::of(list));
+    }
     feeds_.try_emplace(client.link, gateway_.to_clients, client.link).first->second.restart(now, all);
     gateway_.to_clients.send(client.link, custodian_.custody());
 }
@@ -94,13 +99,22 @@ void CheckpointKeeper::on_request(Instant now, Clients::Client& client, const wi
 }
 
 void CheckpointKeeper::on_request(Instant now, Clients::Client& client, const wire::Checkpoints& news) {
+    if (observes(client)) return shelve(client.peer.name, client.hello.value().controller, news);
     for (const wire::Checkpoint& checkpoint : news.checkpoints) {
         if (gateway_.directory.find(checkpoint.flow) != nullptr) store_.keep(checkpoint);
     }
     pass_on(now, news, client.link);
 }
 
+void CheckpointKeeper::shelve(const std::string& credential, std::uint64_t observer, const wire::Checkpoints& news) {
+    for (const wire::Checkpoint& checkpoint : news.checkpoints) {
+        const FlowSpec* flow = gateway_.directory.find(checkpoint.flow);
+        if (flow != nullptr && flow->direction == Direction::up) shelves_[credential].keep(observer, checkpoint);
+    }
+}
+
 void CheckpointKeeper::on_request(Instant now, Clients::Client& client, const wire::CheckpointsKept& kept) {
+    if (observes(client)) return gateway_.to_clients.send(client.link, kept);
     client.saving = true;
     if (gateway_.log.health_as_keeper(now) != wire::DiskHealth::failed)
         unconfirmed_.push_back({client.link, kept, store_.mark()});

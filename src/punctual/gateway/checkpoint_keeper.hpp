@@ -1,6 +1,7 @@
 #pragma once
 
 #include "punctual/gateway/checkpoint_feed.hpp"
+#include "punctual/gateway/checkpoint_shelf.hpp"
 #include "punctual/gateway/checkpoint_store.hpp"
 #include "punctual/gateway/clients.hpp"
 #include "punctual/gateway/custodian.hpp"
@@ -72,6 +73,7 @@ private:
     }
     /// Lets the gateway vote on valves' owners, and takes those votes to the disk.
     void advance_owners(Instant now);
+    void shelve(const std::string& credential, std::uint64_t observer, const wire::Checkpoints& news);
     /// Null unless the client has a place.
     CheckpointFeed* feed_of(const Clients::Client& client);
     /// Gives the news to every client but the one that it came from.
@@ -88,6 +90,7 @@ private:
     const GatewayConfig& config_;
     Neighbours gateway_;
     CheckpointStore store_;
+    std::map<std::string, CheckpointShelf> shelves_;  ///< By the name of the credential.
     Custodian custodian_;
     std::map<LinkId, CheckpointFeed> feeds_;
     std::deque<Unconfirmed> unconfirmed_;  ///< Oldest first. A disk that has failed or hangs adds none.

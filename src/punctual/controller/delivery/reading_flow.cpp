@@ -169,7 +169,7 @@ void ReadingFlow::on_checkpoint(const wire::Checkpoint& checkpoint) {
         inherit_ledger(*saved);
         if (saved->proof) proof_.inherit(*saved->proof);
     }
-    if (stamp() == 0) return;
+    if (stamp() == 0 || around().observer()) return;
     // Gateways keep one checkpoint, which has to hold every controller's last word.
     const Account copy = copy_in(*saved, around().config.instance);
     if (copy.stamp == stamp() && !is_current(copy)) {
@@ -615,6 +615,8 @@ std::int64_t ReadingFlow::before_exit(Duration spacing) const {
 }
 
 Unsaved ReadingFlow::unsaved() const {
+    // Nobody is told when or how an observer ends, so it answers only for the outages that it has marked.
+    if (around().observer() && admission().state() != FlowState::degraded) return {};
     // An alarm may have begun unheard, and may be why it was marked.
     const bool marked = admission().state() == FlowState::degraded && !may_promise();
     const Instant promised_until = std::min(left_ ? left_->latest : around().now, admission().admitted_until());

@@ -90,6 +90,12 @@ void Succession::on_settled(Serial next, Instant sent_after, bool watching) {
     }
     if (sent_after < promises_ended_) return;
     promises_ended_ = never;
+    // An observer that ended in an outage has left a run without an end.
+    missed_.narrow([&](MissedReadings::Run& run) {
+        if (run.exposure->until || next < run.exposure->from) return;
+        run.exposure->end_before(next);
+        changed_ = true;
+    });
     accounts_.for_each_open([&](Account& account, int /*further*/) {
         // Serials that have gone back say nothing.
         if (!account.gone_for || !account.open || account.open->until || next < account.open->from) return;
@@ -268,7 +274,7 @@ void Succession::uncharge_gaps(std::uint64_t writer, Serial counted_to) {
 }
 
 int Succession::further_misses() {
-    // An observer promises nothing, and shows the budget as it was written.
+    // A controller's escrow stands for readings that no observer was promised.
     if (around_.observer()) return 0;
     may_turn_out_watched_ = false;
     std::vector<Tenure> tenures;
@@ -302,7 +308,13 @@ Serial Succession::complete(SavedBudget& saving, bool promises) {
         saving.own.miss_ages = missed_.unnamed_ages();
         saving.missed.clear();
     }
-    accounts_.pass_on(saving);
+    if (!around_.observer()) {
+        accounts_.pass_on(saving);
+    } else if (const Account& own = saving.own; own.open) {
+        // Observers are charged no escrow, so this one's goes among the misses that are assumed.
+        saving.missed.push_back(
+            {own.writer, missed_.hardware(), {{own.open->from, std::max(own.if_cut_off, own.if_alarm), 0, own.open}}});
+    }
     place_ = std::max(place_ + 1, next);
     return place_;
 }
