@@ -170,12 +170,12 @@ struct OldPackedRows : RealStores {};
 INSTANTIATE_TEST_SUITE_P(Seeds, OldPackedRows, ::testing::Values(0));
 
 TEST_P(OldPackedRows, AreRefilledAtTheStatedRateOfStoredBytes) {
-    constexpr std::uint64_t rate = 50'000;
+    constexpr std::uint64_t rate = 500'000;
     store_rows(30'000);
     cluster.run_for(20min);
     cluster.config().old_repair_bytes_per_s = rate;
     start_on_new_disk(0);
-    const Duration due = 1s * static_cast<std::int64_t>(stores[1]->bytes() / rate);
+    const Duration due = 1ms * static_cast<std::int64_t>(1000 * stores[1]->bytes() / rate);
     cluster.run_for(due / 2);
     EXPECT_FALSE(cluster[0].counters().caught_up);
     cluster.run_for(due / 2 + 1s);
