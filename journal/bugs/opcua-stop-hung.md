@@ -5,4 +5,4 @@
 - **Cause.** asyncua closes its listener after its connections, and then waits for those that came in between.
 - **Fix.** `Front.stop` closes the listener first, aborts the connections and waits for none.
 - **Cost.** Answers that are still on their way at a stop are dropped.
-- **Test.** `test_subscriptions.Subscriptions.test_the_server_stops_though_callers_come_back_at_once`.
+- **Test.** `test_subscriptions.Subscriptions.test_the_server_stops_though_callers_keep_coming`.

@@ -6,6 +6,7 @@
 
 #include "modbus_plant.hpp"
 #include "punctual/bridge/sparkplug/edge_node.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::bridge::sparkplug {
 namespace {
@@ -226,6 +227,16 @@ TEST_F(SparkplugNode, ADeadHostsRestoredStateCostsNoRow) {
     host_says(true, 101);
     connect(101);
     EXPECT_THAT(heard_times(0), IsEmpty());
+}
+
+TEST_F(SparkplugNode, KnownIssueADeadHostsStateThatStandsForAnHourIsBelievedOnceTheConnectionEnds) {
+    connect();
+    run_unheard(20s);
+    plant.time += 1h;
+    run_unheard(10s);
+    node.on_disconnected();
+    connect(101);
+    expect_known_issue(heard_times(0).size(), {.right = testing::Eq(0U), .at_worst = testing::Le(1250U)});
 }
 
 TEST_F(SparkplugNode, ANewNodeGoesBackToWhatTheHostOfTheLastHadOnlyIfThatSessionHasEnded) {

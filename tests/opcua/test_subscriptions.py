@@ -2,7 +2,7 @@
 import os
 import socket
 import struct
-import threading
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -39,24 +39,20 @@ class Subscriptions(ServerTest):
         self.await_status(client, "PT-3.PV#EngineeringUnits", "Good")
         self.await_status(client, "PT-3.PV", "Good")
 
-    def test_the_server_stops_though_callers_come_back_at_once(self) -> None:
+    def test_the_server_stops_though_callers_keep_coming(self) -> None:
         self.run_plant()
         server = self.serve()
-        callers = threading.Barrier(17)
-
-        def call() -> None:
-            with suppress(OSError):
-                link = socket.create_connection(("127.0.0.1", self.port))
-                callers.wait()
-                while True:
-                    with link, suppress(ConnectionResetError):
-                        link.recv(1)
-                    link = socket.create_connection(("127.0.0.1", self.port))
-
-        for _ in range(callers.parties - 1):
-            threading.Thread(target=call, daemon=True).start()
-        callers.wait()
-        self.finish(server, interrupt=True)
+        links: list[socket.socket] = []
+        self.addCleanup(lambda: [link.close() for link in links])
+        # Callers come all through the stop, and stay.
+        with suppress(ConnectionError):
+            for count in range(900):
+                if count == 300:
+                    server.terminate()
+                links.append(socket.create_connection(("127.0.0.1", self.port), 20))
+                time.sleep(0.001)
+        # The server would drop these callers by itself after 30 s, since they open no session.
+        self.assertEqual(server.wait(25), 0)
 
     def test_a_server_without_gateways_says_that_it_has_no_data(self) -> None:
         run = self.run_plant()
