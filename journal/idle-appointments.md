@@ -17,7 +17,17 @@ Each cell is over 12 seeds and the last 60 s: the share of commands that arrived
 A and B took a fifth of the share of sensors at q = 0.99, which their bounds marked although hardly a reading missed. C weighs each passing reading by its chance of losing more cycles than it has, against its own 1 - q.
 Where the sensors barely hold their promise with no command at all, C lends nothing, and the marked valve still starves. That is a mesh with no room.
 
-**What is left.** A marked valve at 40 ms still brings about one mark a minute among 30 sensors. A relay is deaf to its leaves while it takes a command and passes it on, in a clear window too.
+**C was not enough.** A tester, a model, put six marked valves of priority 3 at 100 ms beside the sensors of the second row. Their share fell from 1.00 to between 0.55 and 0.97, and a valve of priority 0 was marked.
+The limit on tries had let 60 commands a second through in shared frames, and the last relay passed each on by itself.
+
+| then | the sensors' share on the seeds, of 12, on which the six stayed marked |
+|---|---|
+| D: in place of the limit on tries, a link draws lots for a dozen borrowing commands a second | 0.64 to 1.00, mean 0.93 |
+| E: D, and a fourfold margin for readings of a higher priority than the valve (kept) | 0.99 to 1.00. Those six valves get nothing there, and a fifth of their commands beside readings with 250 ms |
+
+With D, the valve of the first row gets 0.77 of its commands, and the sensors have 5 marks. On the other seeds some of the six were admitted again, which costs the sensors as much in 0.4.0.
+
+**What is left.** A fast marked valve still brings an odd mark among 30 sensors. A relay is deaf to its leaves while it takes a command and passes it on, in a clear window too.
 
 **Not built.**
 

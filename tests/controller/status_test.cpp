@@ -828,6 +828,33 @@ TEST_F(Status, AChangeThatCannotBeAdmittedLeavesTheOldPromiseStanding) {
     EXPECT_TRUE(seat.marks(pressure).empty());
 }
 
+TEST_F(Status, ASensorsPairIsNotTightenedByAControllerThatSeesNoneOfItsDelays) {
+    admit(seat, pressure);
+    Seat& tool = add({});
+    run_clean(3, 1s);
+    Directory changed = directory;
+    ++changed.version;
+    changed.flows[0].spec.deadline = 2ms;
+    tool.controller.propose(changed);
+    run_clean(3, 1s);
+    EXPECT_EQ(directory.version, changed.version);
+    EXPECT_EQ(directory.flows[0].spec.deadline, 120ms);
+    EXPECT_FALSE(tool.controller.status(pressure).change_waiting.empty());
+}
+
+TEST_F(Status, AProposalToRemoveAFlowIsNotDroppedWithoutAWord) {
+    admit(seat, pressure);
+    Directory without = directory;
+    ++without.version;
+    Directory other = without;
+    std::erase_if(without.flows, [](const FlowEntry& flow) { return flow.spec.id == pressure; });
+    other.flows[number(level)].spec.deadline = 2s;
+    seat.controller.propose(without);
+    tell(wire::DirectoryUpdate{directory = other});
+    run_clean(1, 1s);
+    EXPECT_NE(seat.controller.status(pressure).change_waiting.find("came first"), std::string::npos);
+}
+
 TEST_F(Status, AFlowThatIsTakenOffTheListCloses) {
     admit(seat, pressure);
     Directory changed = directory;

@@ -65,17 +65,17 @@ TEST_P(AtEveryHop, AReadingsRetryAsksItsBoundAgain) {
     EXPECT_GT(only_at_retry, 1);
 }
 
-/// A promised reading with little time in hand has just passed every node, so none has time to lend.
+/// Promised readings with little time in hand have just passed every node, so none has time to lend.
 void need_appointments(Rig& rig) {
-    rig.valves[level] = {.id = level, .q = 0.999};
-    rig.send(leaf, level, {.deadline = 120ms, .q_class = 3});
-    rig.run_for(132ms);
+    rig.valves[level] = {.id = level, .q = 0.95};
+    rig.repeat(100ms, 1s, [&] { rig.send(leaf, level, {.deadline = 70ms, .q_class = 1}); });
     ASSERT_EQ(rig.on_time(level), 1);
 }
 
 TEST_P(AtEveryHop, OnlyACommandWhoseBoundFitsMayPreemptAppointmentsThatAreNeeded) {
     const std::size_t from = GetParam() - 1;
-    for (const auto& [fits, are_needed] : {std::pair(true, true), std::pair(false, true), std::pair(false, false)}) {
+    for (const auto& [fits, are_needed] :
+         {std::pair(true, true), std::pair(true, false), std::pair(false, true), std::pair(false, false)}) {
         Rig rig(4);
         Sketch sketch = chain();
         for (FarWindow& window : sketch.link(from, from + 1, Use::down).windows) window.clear_length = 0;

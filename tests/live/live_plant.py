@@ -115,10 +115,10 @@ class LiveTest(ProgramTest):
         return [line for line in self.attempt("watch", "--for", "1", *arguments) if line["event"] == "reading"]
 
     def is_turned_away(self, why: str, *arguments: str | Path) -> bool:
-        """Whether `watch` gets no reading, and fails with these words."""
+        """Whether `watch` gets no reading, and fails with these words. For a complex its status is 1."""
         done = subprocess.run([os.environ["PUNCTUAL"], "watch", "--for", "1", *arguments, "--json"],
                               capture_output=True, text=True)
-        return done.returncode == 3 and why in done.stderr and '"reading"' not in done.stdout
+        return done.returncode in (1, 3) and why in done.stderr and '"reading"' not in done.stdout
 
     def is_silent(self, flow: str) -> bool:
         """Whether `watch` runs, and gets no reading of the flow."""

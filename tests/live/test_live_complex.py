@@ -131,7 +131,7 @@ class Complex(ComplexTest):
 
         access = self.credential("reader")
         self.assertIn("Revoked", self.punctual("credential", self.complex, "reader", "--revoke"))
-        self.assertEqual(self.readings("--access", access), [])
+        self.assertTrue(self.is_turned_away("has been revoked", "--access", access))
         output = self.finish(run, interrupt=True)
         for area in AREAS:
             self.assertIn(f"Area {area}\n{area} ran for", output)

@@ -3,6 +3,8 @@ import os
 import shutil
 import signal
 import subprocess
+import time
+from itertools import groupby
 from pathlib import Path
 
 from live_plant import FLOWS, GATEWAYS, ServingTest, children_of, eventually
@@ -144,6 +146,25 @@ class Send(ServingTest):
         moves = [row["value"] if row["outcome"] != "fail_safe" else "fail_safe"
                  for row in self.attempt("history", "PV-1.OUT")]
         self.assertEqual(set(moves[moves.index(7):moves.index(5)]), {7})
+
+    def test_a_promised_takeover_repeats_no_command_that_nobody_keeps_sending(self) -> None:
+        (self.plant / "flows.csv").write_text(FLOWS.replace(",q\n", ",q,watchdog_ms\n").rstrip() + ",600000\n")
+        self.run_plant()
+        self.punctual("send", "PV-1.OUT", "80", "--wait", "60")
+        time.sleep(3)
+        self.punctual("send", "PV-1.OUT", "0", "--take-over", "--promised", "--wait", "60")
+        self.assertEqual([row["value"] for row in self.attempt("history", "--kind", "commands")], [80, 0])
+
+    def test_a_promised_takeover_goes_back_to_no_command_that_was_replaced(self) -> None:
+        self.run_plant()
+        for _ in range(3):
+            controller = self.start_controller()
+            self.punctual("send", "PV-1.OUT", "5", "--take-over", "--promised", "--wait", "60")
+            self.finish(controller, interrupt=True)
+        moves = [value for value, _ in groupby(row["value"] for row in self.attempt("history", "--kind", "receipts"))]
+        stand_ins = [value for value in moves if value != 5]
+        self.assertGreater(len(stand_ins), 3)
+        self.assertEqual(len(stand_ins), len(set(stand_ins)), moves)
 
     def test_a_hold_that_is_out_of_patience_sends_nothing(self) -> None:
         self.run_plant()

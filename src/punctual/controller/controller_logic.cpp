@@ -52,6 +52,16 @@ std::vector<std::uint32_t> hardware_by_address(const Directory& lists) {
     return hardware;
 }
 
+/// All that the lists say of each flow, with its device's key.
+auto rows_of(const Directory& lists) {
+    const std::map<FlowId, PayloadFormat> formats = formats_of(lists);
+    const std::vector<std::uint32_t> hardware = hardware_by_address(lists);
+    std::map<FlowId, std::tuple<FlowEntry, PayloadFormat, std::uint32_t>> rows;
+    for (const FlowEntry& flow : lists.flows)
+        rows.try_emplace(flow.spec.id, flow, formats.at(flow.spec.id), hardware.at(number(flow.spec.device)));
+    return rows;
+}
+
 /// The flow, or null if the gateway has missed the replacement of its device, and so speaks of the old transmitter.
 template <class Flow>
 Flow* unless_replaced(Flow* flow, const control::GatewayLink& gateway, const control::Roster& roster) {
@@ -366,9 +376,12 @@ void Controller::Logic::settle_proposal(const Directory& next) {
     // It would undo the change that has come first.
     const Directory wanted = std::exchange(proposed_, std::nullopt)->directory;
     if (has_come(wanted)) return;
-    std::map<FlowId, PayloadFormat> before = formats_of(directory);
-    for (const auto& [id, format] : formats_of(wanted)) {
-        if (control::Flow* flow = flows.find(id); flow != nullptr && format != before[id])
+    const auto rows_before = rows_of(directory);
+    const auto rows_wanted = rows_of(wanted);
+    for (const auto& [id, row] : rows_before) {
+        const auto found = rows_wanted.find(id);
+        control::Flow* flow = flows.find(id);
+        if (flow != nullptr && (found == rows_wanted.end() || found->second != row))
             flow->set_change_refused("another change of the plant came first: propose it again");
     }
 }
@@ -398,7 +411,12 @@ void Controller::Logic::propose(Directory wanted) {
         control::Flow* found = flows.find(entry.spec.id);
         if (found == nullptr) continue;
         found->set_change_refused({});
-        keep_old_pair(*found, entry.spec, wanted.instruments, found->obstacle(entry.spec));
+        const FlowSpec& spec = found->spec();
+        const bool is_unseen = spec.direction == Direction::up && found->status().state != FlowState::admitted &&
+                               (entry.spec.deadline < spec.deadline || entry.spec.q > spec.q);
+        keep_old_pair(*found, entry.spec, wanted.instruments,
+                      is_unseen ? "only a controller that has it admitted sees its delays: open it, and propose then"
+                                : found->obstacle(entry.spec));
     }
     if (proposed_ && wanted.version > proposed_->directory.version) {
         amended_.push_back(std::move(proposed_->directory));

@@ -154,14 +154,11 @@ private:
         for (std::size_t window = 0; window < heading.link->windows.size(); ++window) {
             const Instant radio_free = free_[heading.link->plan.windows[window].radio];
             if (radio_free == never) continue;
-            const Instant opens = std::max(radio_free, load.first->link_opens);
-            const Slot clear = window_slot(clock_, *heading.link, window, opens);
+            const Slot clear = window_slot(clock_, *heading.link, window, std::max(radio_free, load.first->link_opens));
             if (clear.first_bit > last) continue;
             offer(beside(clear, earlier));
             if (heading.fits() && !clear.holds(load.bits)) offer(beside(preempting(clear), earlier));
-            if (heading.fits() || clear.holds(item.bits) || load.first->may_borrow > last) continue;
-            const Slot lent = window_slot(clock_, *heading.link, window, std::max(opens, load.first->may_borrow));
-            if (lent.first_bit <= last) offer(beside(borrowing(lent), earlier));
+            if (load.first->may_borrow) offer(beside(borrowing(clear), earlier));
         }
         return best;
     }

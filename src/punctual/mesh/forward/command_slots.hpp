@@ -22,9 +22,8 @@ struct Heading {
 struct WaitingCommand {
     Heading heading;
     const Queued* item = nullptr;
-    Instant link_opens;  ///< The link takes no such command before then.
-    /// From then on it may take appointments' time even if no bound fits it: see `IdleAppointments`.
-    Instant may_borrow = never;
+    Instant link_opens;       ///< The link takes no such command before then.
+    bool may_borrow = false;  ///< It may take appointments' time though no bound fits it: see `IdleAppointments`.
 };
 
 /// Shares the coming windows out among the links that have commands, and returns each radio's first.

@@ -396,10 +396,11 @@ private:
         if (gateway->objections.load(now, radio, std::nullopt)) acknowledger.refresh(radio);
     }
 
-    /// The last hop leaves a reading's class out, since a gateway has the lists.
+    /// The last hop leaves a reading's class and priority out, since a gateway has the lists.
     void on_promised_reading(Instant now, const Message& reading) {
         const FlowSpec* flow = gateway ? gateway->host.find_flow(reading.flow) : nullptr;
-        sender.on_promised_reading(now, reading.expires, flow != nullptr ? flow->q : q_classes.at(reading.q_class));
+        sender.on_promised_reading(now, reading.expires, flow != nullptr ? flow->q : q_classes.at(reading.q_class),
+                                   flow != nullptr ? flow->priority : reading.priority);
     }
 
     Acknowledger::Word word(Instant now, std::size_t radio) {

@@ -32,9 +32,8 @@ constexpr int most_frames_onward = 3;
 constexpr double usual_slots_for_a_hop = 1.5;
 /// After a try on a broken link. With none, dead valves cost a sound one behind the same relays its promise.
 constexpr int spare_pause_cycles = 2;
-/// On each link. Faster commands share frames, since a try in every cycle got sound sensors marked.
-constexpr int cycles_for_a_borrowed_try = 2;
-constexpr int saved_borrowed_tries = 3;
+/// On each link. With 60 a second, its relays were deaf so often that sound flows got marked.
+constexpr double most_borrowers_per_ms = 0.012;
 
 /// From a try that fails to the next, on average.
 Duration retry_gap(const Link& link, const Timing& timing, std::size_t body_bytes) {
@@ -249,11 +248,24 @@ Few<Slot, most_radios> Downward::choose(Instant now, RadiosFree free, const Idle
         if (!to.fits()) end_wait(*to.link, item, now);
         // Commands for a dead valve would take the air of all the others.
         const Instant opens = is_dead(now, *to.link, clock_.timing) ? to.link->retry_at() : now;
-        const bool borrows = !to.fits() && !to.link->is_broken() && idle.lend(now);
-        commands.push_back({to, &item, item.message.is_spare() ? std::max(opens, open_to_spare(*to.link)) : opens,
-                            borrows ? to.link->may_borrow_at : never});
+        const bool borrows = !to.fits() && has_turn_to_borrow(now, *to.link, item) && !to.link->is_broken() &&
+                             idle.lend(now, item.message.priority);
+        if (!to.fits() && item.has_turn_to_borrow && !borrows) continue;
+        commands.push_back(
+            {to, &item, item.message.is_spare() ? std::max(opens, open_to_spare(*to.link)) : opens, borrows});
     }
     return choose_command_slots(now, {commands.data(), commands.size()}, free, clock_, fitted_, random_);
+}
+
+/// Lots are drawn as commands come, since those that had waited for a turn would be late further on.
+bool Downward::has_turn_to_borrow(Instant now, LinkState& link, Queued& item) {
+    const auto is_clear = [&](const auto& window) { return Slot{.body_bytes = window.clear_bytes}.holds(item.bits); };
+    if (std::ranges::any_of(link.windows, is_clear)) return false;
+    if (!item.has_turn_to_borrow) {
+        link.borrowers.add(now, 1);
+        item.has_turn_to_borrow = random_.uniform() * link.borrowers.at(now) < most_borrowers_per_ms;
+    }
+    return *item.has_turn_to_borrow;
 }
 
 Instant Downward::latest_start(Instant now) const {
@@ -285,6 +297,8 @@ void Downward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& 
             parcels.pack(slot, packer);
             if (!slot.borrows) packer.limit(slot.link->windows[slot.index].clear_bytes);
         }
+        // Those without a turn would only keep the next relays from listening.
+        if (slot.borrows && tier != Tier::fitting && !item->has_turn_to_borrow.value_or(false)) continue;
         Message message = item->message;
         watch.stamp(now, message);
         if (!packer.may_hold(item->bits) || !packer.add(message)) continue;
@@ -341,10 +355,6 @@ void Downward::measure(Instant now, LinkState& link, const Queued& item, std::op
 
 void Downward::on_try(Instant now, const Slot& slot, bool delivered) {
     LinkState& link = *slot.link;
-    if (slot.borrows) {
-        const Duration gap = cycles_for_a_borrowed_try * clock_.timing.cycle();
-        link.may_borrow_at = std::max(link.may_borrow_at, now - saved_borrowed_tries * gap) + gap;
-    }
     for (Queued& item : queue_.items()) {
         if (item.radio != slot.radio || item.deliveries > 0) continue;
         // A relay that has taken a command is deaf while it passes it on, so retries would overstate the link's loss.

@@ -117,6 +117,7 @@ private:
     /// The wait behind the commands that are queued at later hops. Old news counts for less.
     [[nodiscard]] Duration queues_beyond(Instant now, const Way& way) const;
 
+    bool has_turn_to_borrow(Instant now, LinkState& link, Queued& item);
     [[nodiscard]] Instant open_to_spare(const LinkState& link) const;
 
     const SlotClock& clock_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 #include "punctual/core/fading_rate.hpp"
@@ -19,20 +20,24 @@ public:
         : most_readings_(idle_readings_per_ms * static_cast<double>(radios)) {}
 
     /// The reading would still be on time if it lost `spare_cycles`, and no more.
-    void on_promised_reading(Instant now, double q, std::int64_t spare_cycles) {
+    void on_promised_reading(Instant now, double q, std::uint8_t priority, std::int64_t spare_cycles) {
         const double miss = std::pow(chance_of_a_setback, std::max<std::int64_t>(spare_cycles, 0) + 1);
         readings_.add(now, 1);
-        needed_on_time_.add(now, miss / (1 - std::min(q, q_classes.back())));
+        const double needed = miss / (1 - std::min(q, q_classes.back()));
+        for (std::size_t borrower = 0; borrower < needed_on_time_.size(); ++borrower)
+            needed_on_time_[borrower].add(now, needed * (borrower > priority ? margin_over_a_lesser_valve : 1));
     }
 
-    [[nodiscard]] bool lend(Instant now) const {
+    [[nodiscard]] bool lend(Instant now, std::uint8_t priority) const {
         const double readings = readings_.at(now);
-        return readings < most_readings_ && needed_on_time_.at(now) <= readings + quiet_readings_per_ms;
+        return readings < most_readings_ && needed_on_time_.at(priority).at(now) <= readings + quiet_readings_per_ms;
     }
 
 private:
     /// That a reading loses a cycle while time is lent, with a margin for its bound.
     static constexpr double chance_of_a_setback = 0.25;
+    /// With none, six marked valves of priority 3 got sensors of priority 1 marked, whose bounds barely fitted.
+    static constexpr double margin_over_a_lesser_valve = 4;
     /// An alarm ends the lending within a second or so.
     static constexpr Duration memory = 3s;
     /// For each radio. They take a tenth of its time.
@@ -42,7 +47,8 @@ private:
 
     double most_readings_;
     FadingRate readings_{memory};
-    FadingRate needed_on_time_{memory};  ///< The readings that would pay for the misses that lending may bring.
+    /// The readings that would pay for the misses that lending may bring, by the borrower's priority.
+    std::array<FadingRate, lowest_priority + 1> needed_on_time_{readings_, readings_, readings_, readings_};
 };
 
 }  // namespace punctual::mesh

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "punctual/core/drops.hpp"
@@ -26,7 +27,8 @@ struct Queued {
     bool crowded_out = false;         ///< It has missed a turn for lack of room.
     Address first_tried = broadcast;  ///< The neighbour on whose hop its delay is measured.
     float unmeasured = 1;  ///< The chance that it is still here only, and not also beyond a lost acknowledgement.
-    std::uint8_t deliveries = 0;  ///< If any, it is only waiting to go again.
+    std::uint8_t deliveries = 0;             ///< If any, it is only waiting to go again.
+    std::optional<bool> has_turn_to_borrow;  ///< Of a command that no clear window holds, once its lot is drawn.
     Message message;
 
     /// If so, its delay is part of the hop's statistics.

@@ -168,14 +168,14 @@ void Sender::submit(Instant now, const Message& message, Address from) {
     must_plan_ = true;
 }
 
-void Sender::on_promised_reading(Instant now, Instant expires, double q) {
+void Sender::on_promised_reading(Instant now, Instant expires, double q, std::uint8_t priority) {
     const LinkState* parent = ways_up_.appointed();
     Instant arrival = parent != nullptr ? never : now;
     for (std::size_t index = 0; parent != nullptr && index < parent->appointments.size(); ++index) {
         const SlotClock::Turn turn = clock_.next(parent->plan.appointments[index].start, now);
         arrival = std::min(arrival, ways_up_.appointment_slot(index, turn).arrival);
     }
-    idle_.on_promised_reading(now, q, (expires - arrival) / clock_.timing.cycle());
+    idle_.on_promised_reading(now, q, priority, (expires - arrival) / clock_.timing.cycle());
 }
 
 bool Sender::carry(Instant now, const Parcel& parcel) {

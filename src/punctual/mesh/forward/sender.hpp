@@ -34,7 +34,7 @@ public:
 
     void submit(Instant now, const Message& message, Address from);
     /// One has come from a neighbour, to be passed on or to end here.
-    void on_promised_reading(Instant now, Instant expires, double q);
+    void on_promised_reading(Instant now, Instant expires, double q, std::uint8_t priority);
     bool carry(Instant now, const Parcel& parcel);
     /// As in `PlanRunner`.
     void doubt_parent(Instant now) { errands_.doubt_parent(now, links_); }

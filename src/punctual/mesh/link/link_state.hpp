@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "punctual/core/fading_rate.hpp"
 #include "punctual/core/hot_memory.hpp"
 #include "punctual/mesh/access/channel_search.hpp"
 #include "punctual/mesh/forward/delay_meter.hpp"
@@ -73,12 +74,12 @@ public:
     /// It carries readings of the sender's own that have less than a cycle, and so little to lose to doubt of clocks.
     bool needs_close_clock = false;
 
-    bool is_doubted = false;                 ///< It is to be tried, although there is nothing to send.
-    bool carries_commands = false;           ///< It is the first way of a route.
-    bool needs_clock = true;                 ///< One that carries only parcels does not.
-    Instant busy_until = Instant::min();     ///< The neighbour is passing on the commands that it was last sent.
-    Instant may_borrow_at = Instant::min();  ///< Idle appointments' time, for a command that no bound fits.
-    DelayMeter meter;                        ///< Of commands, from when they came to the sender.
+    bool is_doubted = false;              ///< It is to be tried, although there is nothing to send.
+    bool carries_commands = false;        ///< It is the first way of a route.
+    bool needs_clock = true;              ///< One that carries only parcels does not.
+    Instant busy_until = Instant::min();  ///< The neighbour is passing on the commands that it was last sent.
+    FadingRate borrowers{2s};             ///< The commands that no bound fits and no clear window holds.
+    DelayMeter meter;                     ///< Of commands, from when they came to the sender.
     /// The same from their first try, if each retry had taken the next window, as it does for one that can't wait.
     DelayMeter hurried;
     UnansweredTries unanswered;  ///< First tries of commands.
