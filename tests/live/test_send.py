@@ -156,6 +156,7 @@ class Send(ServingTest):
         self.assertEqual([row["value"] for row in self.attempt("history", "--kind", "commands")], [80, 0])
 
     def test_a_promised_takeover_goes_back_to_no_command_that_was_replaced(self) -> None:
+        (self.plant / "flows.csv").write_text(FLOWS.replace("down,250,", "down,50,"))
         self.run_plant()
         for _ in range(3):
             controller = self.start_controller()
