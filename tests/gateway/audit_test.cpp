@@ -4,6 +4,7 @@
 #include "gateway/cluster.hpp"
 #include "punctual/gateway/audit_trail.hpp"
 #include "punctual/wire/history_rows.hpp"
+#include "support/known_issue.hpp"
 
 // What gateways let a client do, and what their audit trail keeps of it. These clients hold back nothing themselves.
 namespace punctual::testing {
@@ -248,6 +249,30 @@ TEST(Audit, ATakeoverIsOneEntryAndARestartedGatewayAddsNone) {
     room.cluster.run_for(1s);
     EXPECT_THAT(room.trail(AuditEvent::charge), ElementsAre("primary: flow 2"));
     EXPECT_THAT(room.trail(AuditEvent::takeover), ElementsAre("ann: flow 2 from primary"));
+}
+
+/// Ann replaces a primary that only the first gateway hears, and reaches that one only later.
+std::size_t takeovers_after_a_split(Permit permit) {
+    Room room(std::move(permit));
+    room.primary_takes_the_valve();
+    room.run_for(2s, 1);
+    for (const Stance stance : {Stance::asks, Stance::holds}) {
+        for (const std::size_t gateway : {1, 2}) room.cluster.send(gateway, wire::Interests{{{valve, stance, 2}}});
+        room.run_for(500ms, 1);
+    }
+    room.cluster.send(0, wire::Interests{{{valve, Stance::holds, 2}}});
+    room.run_for(1s, 1);
+    EXPECT_THAT(room.trail(AuditEvent::charge), ::testing::Contains("ann: flow 2"));
+    return room.trail(AuditEvent::takeover).size();
+}
+
+TEST(Audit, AStandbysChargeIsNoTakeoverToAGatewayThatMissedTheVote) {
+    EXPECT_EQ(takeovers_after_a_split(only_commands), 0);
+}
+
+TEST(Audit, KnownIssueSuchAChargeIsAlsoShownAsATakeoverIfTheStandbyHasThatRight) {
+    expect_known_issue(takeovers_after_a_split(Permit::full()),
+                       {.right = ::testing::Eq(0), .at_worst = ::testing::Le(1)});
 }
 
 TEST(Audit, WheneverItsGatewayIsLostAChangeThatLivesOnHasItsEntry) {

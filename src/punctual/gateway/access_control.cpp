@@ -197,7 +197,8 @@ void AccessControl::record_charge(Instant now, const Client& client, const wire:
     const bool has_won = is_own && is_asking(owner.interest.stance) && !owner.interest.resumes;
     const bool displaces = !is_own && owner.interest.stance == wire::Stance::holds;
     if (!has_won && !displaces) return;
-    const bool ousts = displaces || owner.interest.stance == wire::Stance::ousts;
+    // Without that right it can only have replaced one that had failed, in a vote that this gateway has missed.
+    const bool ousts = (displaces && client.peer.permit.may_take_over) || owner.interest.stance == wire::Stance::ousts;
     const std::string valve = name_of(interest.valve);
     gateway_.audit.record(now, ousts ? wire::AuditEvent::takeover : wire::AuditEvent::charge, client.peer.name,
                           {ousts && !former.empty() ? fmt::format("{} from {}", valve, former) : valve},
