@@ -21,3 +21,6 @@ With the same escrow, every restart would cost a lease of readings, which is mor
 What it misses in the 2 s before a mark is lost if it ends then. That is a known issue.
 
 **Memory only.** A gateway that restarts is sent the checkpoints again by each observer that runs, and the other gateways still have theirs. If all restart while no observer runs, the misses are forgotten.
+
+**Old checkpoints.** An observer that has ended never saves again, so its checkpoint comes with every link, long after its misses have left the window. Across a restart of the sensor, serials don't say how old it is, and in a test the misses came back.
+A running controller now ages such a checkpoint by all that it has counted since it started. One that starts within 2,000 readings of the sensor's restart may still be charged them, as a controller is after a long absence.

@@ -511,6 +511,27 @@ TEST_F(OneLooksAway, AndThoseThatTheOtherDidNotLiveToCount) {
     EXPECT_LE(left(second, pressure), 100 - 36);
 }
 
+// A gateway keeps the last checkpoint of an observer that has ended, and gives it again at each link.
+TEST_F(Budgets, AnOldCheckpointBringsNoAgedMissBackAfterARestartOfTheSensor) {
+    Seat& first = add({pressure});
+    readings(200);
+    readings(50, std::nullopt);
+    readings(200);
+    first.controller.close(pressure);
+    readings(20);
+    first.running = false;
+    const wire::Checkpoint old = checkpoints[pressure];
+    Seat& second = add({pressure}, {.role = ControllerRole::observer});
+    readings(2000);
+    ASSERT_EQ(left(second, pressure), 100);
+    restart_sensor();
+    readings(20);
+    const int before = left(second, pressure);
+    tell(wire::Checkpoints{{old, old}});
+    readings(1);
+    EXPECT_EQ(left(second, pressure), before);
+}
+
 TEST_F(Budgets, WhatAStandbySleepsThroughCostsThePrimaryNothing) {
     Seat& primary = add({pressure, valve});
     Seat& standby = add({pressure, valve}, {.role = ControllerRole::standby});

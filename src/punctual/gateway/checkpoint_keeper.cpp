@@ -62,6 +62,10 @@ void CheckpointKeeper::close() { store_.append(); }
 
 void CheckpointKeeper::on_hello(Instant now, const Clients::Client& client) {
     std::vector<CheckpointFeed::List> all;
+    // These may be the older, so they come first, and the count in a controller's checkpoint ages them.
+    if (const auto shelf = shelves_.find(client.peer.name); shelf != shelves_.end() && observes(client)) {
+        for (const wire::Checkpoints& list : shelf->second.all()) all.push_back(CheckpointList::of(list));
+    }
     for (auto& list : store_.kept().all()) all.push_back(CheckpointList::of({std::move(list)}));
     // A valve that was never admitted has no checkpoint, yet refuses any serial below those that it has had.
     for (auto& blocks : gateway_.serial_blocks.all()) {
@@ -70,9 +74,6 @@ void CheckpointKeeper::on_hello(Instant now, const Clients::Client& client) {
             return flow == nullptr || flow->direction != Direction::down;
         });
         if (!blocks.empty()) all.push_back(CheckpointList::of({std::move(blocks)}));
-    }
-    if (const auto shelf = shelves_.find(client.peer.name); shelf != shelves_.end() && observes(client)) {
-        for (const wire::Checkpoints& list : shelf->second.all()) all.push_back(CheckpointList::of(list));
     }
     feeds_.try_emplace(client.link, gateway_.to_clients, client.link).first->second.restart(now, all);
     gateway_.to_clients.send(client.link, custodian_.custody());

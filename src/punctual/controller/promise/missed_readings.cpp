@@ -35,6 +35,12 @@ std::int64_t MissedReadings::distance_to(Serial serial) const {
 
 bool MissedReadings::count_to(Serial next) {
     counting_ = true;
+    const bool aged_out = move_to(next);
+    if (!first_counted_) first_counted_ = {next, position_};
+    return aged_out;
+}
+
+bool MissedReadings::move_to(Serial next) {
     // Another controller may have counted a few readings further. One that is a block ahead saw another transmitter.
     if (next <= counted_to_ && counted_to_ - next < serial_block) return false;
     const int before = count();
@@ -67,21 +73,22 @@ void MissedReadings::on_replaced(std::uint32_t hardware) {
     // A flow that has moved to another device may keep its number of hardware.
     if (std::exchange(hardware_, hardware) == hardware) forget_serials();
     counted_to_ = 0;
+    first_counted_.reset();
 }
 
 std::int64_t MissedReadings::sent_since(std::optional<Serial> counted_to) const {
     if (!counted_to) return 0;
     if (*counted_to / serial_block == counted_to_ / serial_block)
         return static_cast<std::int64_t>(counted_to_) - static_cast<std::int64_t>(*counted_to);
-    if (*counted_to < counted_to_) return static_cast<std::int64_t>(counted_to_ % serial_block);
-    return -window_messages - distance_to(*counted_to);
+    if (*counted_to > counted_to_) return -window_messages - distance_to(*counted_to);
+    // Serials don't say how long an earlier life went on, but this controller may have counted that.
+    const std::int64_t counted =
+        first_counted_ && *counted_to <= first_counted_->first ? position_ - first_counted_->second : 0;
+    return std::max(static_cast<std::int64_t>(counted_to_ % serial_block), counted);
 }
 
 void MissedReadings::merge(const std::vector<SavedMisses>& saved, std::optional<Serial> counted_to) {
-    if (!counting_ && counted_to > counted_to_) {
-        count_to(*counted_to);
-        counting_ = false;
-    }
+    if (!counting_ && counted_to > counted_to_) move_to(*counted_to);
     const std::int64_t later = sent_since(counted_to);
     for (const SavedMisses& misses : saved) {
         Serial from = 0;

@@ -83,6 +83,8 @@ public:
     void forget_serials();
 
 private:
+    /// As `count_to`, on anybody's word.
+    bool move_to(Serial next);
     /// How many readings lie between `counted_to_` and this serial. Across a restart, the fewest that can.
     [[nodiscard]] std::int64_t distance_to(Serial serial) const;
     /// What to add to a checkpoint's ages.
@@ -95,6 +97,8 @@ private:
     std::uint32_t hardware_;
     Serial counted_to_ = 0;
     bool counting_ = false;
+    /// The serial and position at which this controller began to count the present transmitter's readings.
+    std::optional<std::pair<Serial, std::int64_t>> first_counted_;
     std::int64_t position_ = 0;  ///< Of the reading before `counted_to_`.
     std::vector<Run> runs_;      ///< By hardware, serial and writer.
     std::int64_t oldest_ = 0;    ///< The lowest position of any run.
