@@ -418,6 +418,22 @@ TEST_F(FullDisk, ThatIsReadOnlyIsListedWithTheCommitsOfItsLog) {
     EXPECT_EQ(readable().size(), 10);
 }
 
+TEST_F(FullDisk, RepairDoesNotWaitForASegmentThatDamageKeepsFromBeingPacked) {
+    {
+        RunningLog running(folder, 0);
+        running.can_be_packed = true;
+        ASSERT_EQ(running.add(10), 10);
+    }
+    zero_pages(query("SELECT pageno FROM dbstat WHERE name = 'entries' AND path LIKE '%+000002' ORDER BY path LIMIT 1"),
+               1);
+    fill();
+    RunningLog running(folder, 10);
+    running.scrub();
+    ASSERT_EQ(running.log.holdings().size(), 9);
+    ASSERT_TRUE(running.log.is_crowded());
+    EXPECT_FALSE(running.log.awaits_packing());
+}
+
 TEST_F(FullDisk, RoomIsMadeForANoteThatDoesNotFit) {
     RunningLog running(folder, 0);
     running.add(300);

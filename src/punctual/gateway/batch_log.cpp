@@ -451,6 +451,12 @@ void BatchLog::on_read(Instant now, const std::vector<StoreEntry>& entries) {
             forget_unreadable(*segment, batches);
             recall_readable(*index_.starting_at(read.extent.from), batches);
             if (whole) unlisted_.erase(read.extent.from);
+            if (!whole && !entries.empty()) {
+                // Reads work, so the damage will keep it from being packed, and repair must not wait for that.
+                Segment damaged = index_.take(*index_.starting_at(read.extent.from));
+                damaged.was_left_unpacked = true;
+                index_.add(std::move(damaged));
+            }
         } else if (!whole) {
             return this->read(extent_of(*segment), {}, read.on_read);
         }
