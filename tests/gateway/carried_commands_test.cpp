@@ -112,6 +112,21 @@ TEST_F(CarriedCommand, IsWarnedOfIfItsGatewayIsCutOffWithItsController) {
     EXPECT_TRUE(warns(1));
 }
 
+TEST_F(CarriedCommand, IsWarnedOfIfItsGatewayIsCutOffLongAfterThePeersLostItsController) {
+    const auto talk_to_one_gateway = [&](Duration time) {
+        for (const Instant end = cluster.now() + time; cluster.now() < end; cluster.run_for(beat_period))
+            cluster.send(0, wire::Grants{});
+    };
+    cluster.client_stopped = true;
+    talk_to_one_gateway(6s);
+    cluster.partition({0, cluster.client()});
+    sent_at = cluster.utc();
+    talk_to_one_gateway(10s);
+    cluster.power_off(0);
+    cluster.client_stopped = false;
+    EXPECT_TRUE(warns(1));
+}
+
 TEST_F(CarriedCommand, KnownIssueIsStillWarnedOfOnceSuchACutHasHealed) {
     cluster.partition({0, cluster.client()});
     cluster.run_for(10s);

@@ -117,6 +117,8 @@ std::vector<wire::HistoryRow> SilentControllers::tick(Instant now, bool can_stor
         for (const Ring::Member& member : ring_.others()) ring_.take_interest(member.address, now + 2 * beat_period);
         // After a start, the controllers that run have yet to dial again.
         if (!rows.empty() || now < std::max(known.heard_at, started_at_) + sure_silence) continue;
+        // A peer that still heard it may be about to prove cut off.
+        if (!known.valves.empty() && now < known.heard_anywhere + sure_silence) continue;
         const Verdict verdict = ask_peers(now, instance, known);
         if (verdict.is_silent && can_store && !misses_a_controller(now)) {
             rows = rows_of(now, known, verdict.heard_at);
@@ -144,10 +146,17 @@ bool SilentControllers::may_have_unsaved_commands(Instant now, const Known& know
 }
 
 void SilentControllers::note_failed_gateways(Instant now, std::uint64_t instance, Known& silent) const {
+    silent.heard_anywhere = silent.heard_at;
     for (const Ring::Member& member : ring_.others()) {
         const auto theirs = std::ranges::find(member.pong.silences, instance, &wire::ControllerSilence::controller);
-        if (theirs != member.pong.silences.end() && theirs->has_failed) silent.failed.insert(member.address);
-        if (!member.lost_at || silent.saved_date || abs(*member.lost_at - silent.heard_at) > timing::notice) continue;
+        if (theirs == member.pong.silences.end()) continue;
+        if (theirs->has_failed) silent.failed.insert(member.address);
+        silent.heard_anywhere =
+            std::max(silent.heard_anywhere, member.pong.ping_sent_at - std::max(theirs->silent_for, 0us));
+    }
+    for (const Ring::Member& member : ring_.others()) {
+        if (!member.lost_at || silent.saved_date || abs(*member.lost_at - silent.heard_anywhere) > timing::notice)
+            continue;
         if (!member.link) {
             silent.failed.insert(member.address);
         } else if (now - *member.lost_at > usual_silence && !silent.failed.contains(member.address)) {
@@ -226,10 +235,11 @@ std::vector<wire::HistoryRow> SilentControllers::rows_of(Instant now, const Know
         }
     }
     if (!may_lack_commands(now, silent)) return rows;
+    const UtcTime end = std::max(at, clock_.utc(silent.heard_anywhere + beat_period));
     for (const NumberSet::Run run : silent.valves.runs()) {
         for (std::uint64_t valve = run.from; valve < run.to; ++valve) {
             rows.push_back(wire::dropped_row(static_cast<FlowId>(valve), wire::RowKind::command,
-                                             {at - timing::notice, at + timing::notice}));
+                                             {end - timing::notice, end + timing::notice}));
             rows.back().text = "unknown";
         }
     }

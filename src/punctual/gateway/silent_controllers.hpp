@@ -43,6 +43,8 @@ private:
         bool was_saved = false;             ///< It ran before this start.
         /// A controller without flows is named to the peers until then, so that all who know of it write its rows.
         Instant keep_until;
+        /// By any gateway, as its last pong said, even if it has fallen silent since. Kept only during a silence.
+        Instant heard_anywhere = Instant::min();
         NumberSet valves;                      ///< Those that it holds.
         std::set<Address> failed;              ///< The gateways that ended as it fell silent.
         bool may_be_cut_off_with_one = false;  ///< A gateway fell silent with it, and did not end its link.
