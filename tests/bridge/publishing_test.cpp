@@ -216,6 +216,10 @@ TEST(RegisterBank, ShowsWhereAValveStandsWhateverItsSubstitute) {
     port.last_confirmed.reset();
     port.watchdog_ran_out = port.now();
     EXPECT_THAT(shown(), ElementsAre(9999, 5, number(Quality::stale)));
+    port.opened = true;
+    EXPECT_THAT(shown(), ElementsAre(9999, 80, number(Quality::stale)));
+    port.watchdog_ran_out = port.now() - 1s;
+    EXPECT_THAT(shown(), ElementsAre(9999, 5, number(Quality::stale)));
     port.fail_safe_to(7);
     EXPECT_THAT(shown(), ElementsAre(7, 7, number(Quality::fail_safe)));
 }

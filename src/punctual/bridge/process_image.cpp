@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "punctual/core/status_timing.hpp"
+
 namespace punctual::bridge {
 
 ProcessImage::ProcessImage(ControlPort& port, Holds holds) : port_(port), fits_(std::move(holds)), writes_(port) {
@@ -90,7 +92,10 @@ std::vector<double> ProcessImage::last_sound(FlowId flow) const {
     if (listed.flow().direction == Direction::down) {
         const FlowStatus valve = port_.status(flow);
         if (std::vector<double> numbers = sample(flow, port_.now()).numbers; !numbers.empty()) return numbers;
-        if (valve.watchdog_ran_out && !listed.instrument().fail_safe.empty()) return listed.instrument().fail_safe;
+        // The receipts of this server's latest writes may only be slow.
+        const Instant sure_at = port_.now() - (valve.in_charge ? timing::receipt_wait : 0s);
+        if (valve.watchdog_ran_out.value_or(never) <= sure_at && !listed.instrument().fail_safe.empty())
+            return listed.instrument().fail_safe;
     }
     return listed.unpack(tags_[number(flow)].last_sound).numbers;
 }
