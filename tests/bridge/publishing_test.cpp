@@ -7,7 +7,9 @@
 #include "punctual/bridge/mqtt_publisher.hpp"
 #include "punctual/bridge/register_bank.hpp"
 #include "punctual/bridge/user_layout.hpp"
+#include "punctual/client/position.hpp"
 #include "punctual/client/value.hpp"
+#include "support/known_issue.hpp"
 #include "support/scratch_folder.hpp"
 
 namespace punctual::bridge {
@@ -53,6 +55,10 @@ public:
         for (ControlListener* listener : listeners_) listener->on_failed_safe(*fail_safe);
     }
     void list_fail_safe_value(double value) { listed_.instruments.add({.flow = valve, .fail_safe = {value}}); }
+    void list_timing(Duration period, Duration watchdog) {
+        listed_.flows.front().spec.period = period;
+        listed_.instruments.add({.flow = valve, .watchdog = watchdog});
+    }
     void lose_to_rival() {
         rival_ = true;
         if (!opened) return;
@@ -190,6 +196,25 @@ TEST_F(Writes, GiveWayToTheFailSafeValueUntilTheValveObeysAgain) {
     port.fail_safe.reset();
     ASSERT_EQ(bank.read(place_of(valve), shown), Refusal::none);
     EXPECT_THAT(shown, ElementsAre(0, 0, number(Quality::good)));
+}
+
+/// Whether a client that has just taken the valve repeats a command that was confirmed so long ago.
+bool repeats(Duration age, Duration period, Duration watchdog = {}) {
+    OneValve port;
+    port.opened = true;
+    port.list_timing(period, watchdog);
+    port.last_confirmed = {format_of(port.directory(), valve).pack({80}), port.now() - age};
+    return client::repeat_position(port, valve).has_value();
+}
+
+TEST(RepeatedPosition, IsNeitherOneThatALaterReceiptMayReplaceNorOneThatARestartMayHaveEnded) {
+    EXPECT_FALSE(repeats(300ms, 250ms));
+    EXPECT_TRUE(repeats(1300ms, 250ms));
+    EXPECT_FALSE(repeats(15s, 10s));
+}
+
+TEST(RepeatedPosition, KnownIssueATakeoverUnderAShortWatchdogRepeatsACommandThatMayHaveBeenReplaced) {
+    expect_known_issue(repeats(500ms, 250ms, 700ms) ? 1 : 0, {.right = testing::Eq(0), .at_worst = testing::Eq(1)});
 }
 
 TEST(RegisterBank, ShowsWhereAValveStandsWhateverItsSubstitute) {

@@ -17,8 +17,8 @@ inline std::optional<CommandId> repeat_position(ControlPort& port, FlowId flow) 
     // Until then, the receipt of a later command may be on its way. A short watchdog can't wait for that.
     const Duration watchdog = valve.watchdog.value_or(format.watchdog());
     const Duration settled = std::min<Duration>(spec.period + 1s, watchdog - spec.deadline - spec.period);
-    // A valve that nobody keeps commanding may have restarted since.
-    if (age < settled || age > default_watchdog(spec)) return std::nullopt;
+    // A valve that nobody keeps commanding may have restarted since. A slow one's watchdog outlasts an admission.
+    if (age < settled || age > std::min<Duration>(default_watchdog(spec), 5s)) return std::nullopt;
     const Payload& position = valve.last_confirmed->payload;
     if (position.size() != spec.payload_bytes || !format.refusal(position).empty()) return std::nullopt;
     return port.send(flow, position, port.now());
