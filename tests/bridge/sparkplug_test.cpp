@@ -214,6 +214,16 @@ TEST_F(SparkplugNode, WhatABrokerHeldAsItDiedComesAgainHoweverLongItIsGone) {
     EXPECT_THAT(heard_times(2), testing::SizeIs(testing::Le(100)));
 }
 
+TEST_F(SparkplugNode, KnownIssueWhatABrokerHeldAsItDiedIsLostIfTheHostKeepsItsTimestamp) {
+    connect_before_host();
+    run(20s);
+    run_unheard(4s);
+    node.on_disconnected();
+    run(60s);
+    connect();
+    expect_known_issue(heard_times(0).size(), {.right = testing::Eq(0U), .at_worst = testing::Le(200U)});
+}
+
 TEST_F(SparkplugNode, ADeadHostsRestoredStateCostsNoRow) {
     connect_before_host();
     run(20s);

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "gateway/cluster.hpp"
+#include "gateway/lost_disks.hpp"
 #include "punctual/gateway/audit_trail.hpp"
 #include "punctual/wire/history_rows.hpp"
 #include "support/known_issue.hpp"
@@ -346,6 +347,27 @@ TEST(Audit, TheTrailOutlivesTheReadingsOfItsTimeAndARestart) {
     request.from = later;
     request.to = cluster.utc();
     EXPECT_THAT(cluster.ask(1, request).rows, IsEmpty());
+}
+
+TEST(Audit, KnownIssueEntriesThatAreOlderThanTheReadingsAreNotCopiedToANewDisk) {
+    Cluster cluster(3, {.retention = {.bytes = 1 << 20}});
+    cluster.act(0, [&](WiredSide& side, Instant now) { side.revoke(now, {"client"}); });
+    cluster.run_with_readings(3s, 3ms);
+    const wire::HistoryRequest request{.flow = wire::audit_flow, .kind = wire::RowKind::audit, .to = cluster.utc()};
+    const auto holders = [&] {
+        return std::ranges::count_if(std::array<std::size_t, 3>{0, 1, 2},
+                                     [&](std::size_t gateway) { return !cluster.ask(gateway, request).rows.empty(); });
+    };
+    const Serial last = *cluster.on_disk(1).rbegin();
+    for (std::size_t gateway = 0; gateway < 3; ++gateway) {
+        while (cluster.on_disk(gateway).contains(last)) cluster.run_with_readings(5s, 3ms);
+    }
+    ASSERT_EQ(holders(), 3);
+    replace_machine(cluster, 1, Provisioned::later);
+    cluster.start(1);
+    cluster.run_for(60s);
+    ASSERT_THAT(cluster.on_disk(1), ::testing::Not(IsEmpty()));
+    expect_known_issue(holders(), {.right = 3, .at_worst = 2});
 }
 
 TEST(Audit, NoNumberOfRefusalsDisplacesAChangeFromTheArchive) {

@@ -5,7 +5,9 @@ import shutil
 import statistics
 from typing import Any
 
+from known_issue import expect_known_issue
 from program import SOURCE, ProgramTest
+from seed_gates import FIRST_SEED
 
 PILOT = SOURCE / "plants/pilot"
 
@@ -65,21 +67,30 @@ class RecordedLinks(ProgramTest):
         self.assertGreaterEqual(len(cut), 2)
         self.assertNotIn("good", {link["state"] for links in cut for link in links if link["age_s"] > 35})
 
-    def test_the_signal_of_a_parent_link_follows_an_obstacle_that_comes_and_goes(self) -> None:
+    def signals_around_an_obstacle(self, loss_db: int, radio: str = "", *options: str) -> list[float]:
+        """Of a sensor's parent link: before, during and after."""
         plant = self.scratch / "line"
         plant.mkdir()
-        (plant / "plant.toml").write_text("[radio]\nshadowing_db = 0\n")
+        (plant / "plant.toml").write_text("[radio]\nshadowing_db = 0\n" + radio)
         (plant / "devices.csv").write_text("device,role,x_m,y_m\nG1,gateway,0,0\nG2,gateway,0,5\n"
                                            "R1,repeater,22,0\nR2,repeater,46,0\nS,sensor,52,0\n")
         (plant / "flows.csv").write_text("flow,device,direction,period_ms,deadline_ms,q\nPT,S,up,1000,500,0.95\n")
         (self.scratch / "scenario.toml").write_text('duration_s = 140\nscore = [20, 130]\n[[event]]\n'
-                                                    'type = "obstruct"\nat_s = 50\nfor_s = 45\nloss_db = 14\n'
+                                                    f'type = "obstruct"\nat_s = 50\nfor_s = 45\nloss_db = {loss_db}\n'
                                                     'devices = ["S"]\n')
-        self.punctual("sim", plant, "scenario.toml", "--record", "record")
-        before, during, after = (self.links("S", "--at", at)[0]["parent"] for at in ("49", "94", "139"))
-        self.assertEqual({link["neighbour"] for link in (before, during, after)}, {"R2"})
-        self.assertAlmostEqual(during["signal_dbm"], before["signal_dbm"] - 14, delta=5)
-        self.assertAlmostEqual(after["signal_dbm"], before["signal_dbm"], delta=5)
+        self.punctual("sim", plant, "scenario.toml", "--record", "record", *options)
+        links = [self.links("S", "--at", at)[0]["parent"] for at in ("49", "94", "139")]
+        self.assertEqual({link["neighbour"] for link in links}, {"R2"})
+        return [link["signal_dbm"] for link in links]
+
+    def test_the_signal_of_a_parent_link_follows_an_obstacle_that_comes_and_goes(self) -> None:
+        before, during, after = self.signals_around_an_obstacle(14)
+        self.assertAlmostEqual(during, before - 14, delta=5)
+        self.assertAlmostEqual(after, before, delta=5)
+
+    def test_known_issue_the_signal_of_a_parent_link_follows_a_fall_of_6_db(self) -> None:
+        before, during, _ = self.signals_around_an_obstacle(6, "fading_db = 0.5\n", f"--seed={FIRST_SEED}")
+        expect_known_issue(before - during, right=lambda fall: 4 <= fall <= 8, at_worst=lambda fall: -1 <= fall < 4)
 
     def test_interference_shows_on_its_channels(self) -> None:
         [place] = (row for row in csv.DictReader((PILOT / "devices.csv").read_text().splitlines())

@@ -3,6 +3,7 @@
 #include "punctual/net/credential_file.hpp"
 #include "punctual/net/files.hpp"
 #include "punctual/net/tls.hpp"
+#include "support/known_issue.hpp"
 #include "support/scratch_folder.hpp"
 
 namespace punctual::net {
@@ -70,6 +71,13 @@ TEST_F(Renewal, AnExpiredCertificateIsRefusedAtEitherEnd) {
 TEST_F(Renewal, APlantWhoseCertificatesHaveAllExpiredRunsOnAndCanBeRenewed) {
     EXPECT_EQ(call(issue(first, gateway, -1h), issue(first, reader, -1h)), "");
     EXPECT_EQ(call(issue(first, gateway, -1h), issue(first, {"administrator", Rights::authority})), "");
+}
+
+TEST_F(Renewal, KnownIssueAnExpiredPartAcceptsACertificateThatExpiredLongBeforeItsOwn) {
+    const Credential listener = issue(first, gateway, -1h);
+    expect_known_issue(call(listener, issue(first, reader, -std::chrono::days{300})),
+                       {.right = HasSubstr("has expired"), .at_worst = ""});
+    EXPECT_NE(call(listener, issue(make_authority(), reader, -1h)), "");
 }
 
 TEST_F(Renewal, TwoAuthoritiesWorkTogetherUntilTheFirstIsRetired) {

@@ -3,10 +3,12 @@
 #include <gmock/gmock.h>
 
 #include "support/http_request.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::page {
 namespace {
 
+using testing::HasSubstr;
 using testing::Not;
 using testing::StartsWith;
 
@@ -29,6 +31,31 @@ TEST_F(PageServer, ReadsOnlySoMuchOfARequest) {
 
 TEST_F(PageServer, MakesOneCopyOfAnAnswerHoweverManyRangesAreAskedFor) {
     EXPECT_EQ(get("Range: bytes=0-,0-,0-,0-\r\n"), get(""));
+}
+
+/// An area whose plant has kept the name that `init` gave it.
+class AreasPage : public testing::Test {
+protected:
+    AreasPage() {
+        front.areas.emplace_back("north", Directory{}).set({&source});
+        server.emplace(front, "127.0.0.1", 0);
+    }
+    std::string get(const std::string& path) const {
+        return http_request(server->port(), "GET " + path + " HTTP/1.1\r\nHost: localhost\r\n\r\n");
+    }
+
+    Source source{Plant{.name = "starter"}, Board({}, 1s, 10)};
+    Front front{"estuary"};
+    std::optional<Server> server;
+};
+
+TEST_F(AreasPage, KnownIssueHasItsPlantsNameAndNotItsAreas) {
+    expect_known_issue(get("/north/plant.json"), {.right = HasSubstr("north"), .at_worst = HasSubstr("starter")});
+}
+
+TEST_F(AreasPage, KnownIssueIsNotFoundWithoutTheLastSlash) {
+    ASSERT_THAT(get("/north/"), StartsWith("HTTP/1.1 200"));
+    expect_known_issue(get("/north"), {.right = StartsWith("HTTP/1.1 30"), .at_worst = StartsWith("HTTP/1.1 404")});
 }
 
 }  // namespace

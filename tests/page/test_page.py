@@ -16,6 +16,7 @@ from selenium.webdriver import ActionChains, Keys
 from selenium.webdriver.common.by import By
 
 from browser import PATIENCE_S, PILOT, PUNCTUAL, PageTest
+from known_issue import equal_to, expect_known_issue
 from ports import free_ports
 
 MARKUP = "<img src=x onerror=alert(1)>"
@@ -281,6 +282,12 @@ class Page(PageTest):
         self.browser.execute_script("location.hash = 'flow=PV-1003.OUT&t=62'")
         self.wait_for_text("#clock", "At 62 s")
         self.wait_for_text("#flow-name", "PV-1003.OUT")
+
+    def test_known_issue_a_link_finds_its_flow_in_any_case(self) -> None:
+        self.browser.get(self.view(PILOT, self.folder / "record") + "#flow=pv-1003.out&t=62")
+        self.wait_for(lambda: "pv-1003.out" in self.texts("#flow-name")[0].lower())
+        expect_known_issue(self.texts("#flow-name")[0], right=equal_to("PV-1003.OUT"),
+                           at_worst=equal_to("The plant has no flow pv-1003.out"))
 
     def test_a_link_to_no_flow_or_to_no_time_says_nothing_false(self) -> None:
         self.browser.get(self.view(PILOT, self.folder / "record") + "#flow=PT-1070&t=1e30")

@@ -6,6 +6,7 @@ import tomllib
 from pathlib import Path
 
 import audit
+from known_issue import expect_known_issue
 from program import SOURCE, ProgramTest, event_text
 
 PILOT = SOURCE / "plants" / "pilot"
@@ -48,6 +49,12 @@ class SplitSite(ProgramTest):
                 self.assertEqual(judged["broken"], {})
                 self.assertGreater(judged["promised_share"], 0.5)
                 self.assertEqual({key: report["areas"][area.name][key] for key in judged}, judged)
+
+    def test_known_issue_view_says_that_a_complexs_record_is_viewed_by_areas(self) -> None:
+        self.punctual("split", self.site, self.complex)
+        self.punctual("sim", self.complex, "quiet", "--record", "record")
+        expect_known_issue(self.punctual("view", "record", "--port=0", status=2), right=lambda said: "AREA" in said,
+                           at_worst=lambda said: "plant.toml: cannot be read" in said)
 
     def test_lists_keep_their_layout_and_their_own_columns(self) -> None:
         devices = self.site / "devices.csv"

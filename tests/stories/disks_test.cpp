@@ -1,4 +1,5 @@
 #include "stories/story.hpp"
+#include "support/known_issue.hpp"
 #include "support/seed_gates.hpp"
 
 namespace punctual::disks_test {
@@ -215,6 +216,30 @@ TEST_F(AllDisks, ThatAreLostAsAValveRestartsDoNotLetItObeyAReplacedController) {
     end();
     EXPECT_EQ(arrived(valve, 31s, 120s), 0);
     EXPECT_GT(arrived(valve, 60s, 120s, swarm::Party::standby), 0.9);
+}
+
+// The snapshots are from before the primary's term. The standby has never run, so it can't tell that they are old.
+TEST_F(AllDisks, KnownIssueThatAreRolledBackAsAValveRestartsLetItObeyAReplacedController) {
+    using Folder = swarm::FolderFault::Kind;
+    two_gateways();
+    const FlowId valve = flow(1, 0, command);
+    trial.standby = true;
+    trial.mishaps = {{swarm::Mishap::Kind::standby_off, 1ms, 63s},
+                     {swarm::Mishap::Kind::controller_off, 1ms, 10s},
+                     {swarm::Mishap::Kind::controller_paused, 60s, 25s}};
+    for (const auto& [at, kind] : {std::pair{5s, Folder::backed_up}, {60s, Folder::rolled_back}}) {
+        happens(at, 2s, event::PowerOff{{0, 1}});
+        for (const std::size_t index : {0, 1}) trial.folder_faults.push_back({kind, at + 1s, index});
+    }
+    happens(60s, 12s, event::PowerOff{{device_of(valve)}});
+    begin(123s);
+    swarm::Failures failures = run().finish().failures;
+    ASSERT_GT(arrived(valve, 40s, 59s), 0.9);
+    ASSERT_GT(arrived(valve, 85s, 115s, swarm::Party::standby), 0);
+    const bool obeys_it = failures.kinds.erase("unfenced") > 0;
+    failures.kinds.erase("serial_reused");
+    EXPECT_EQ(failures.text(), "");
+    expect_known_issue(obeys_it, {.right = false, .at_worst = true});
 }
 
 }  // namespace

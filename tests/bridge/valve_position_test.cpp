@@ -1,0 +1,122 @@
+// Where clients and registers say that a valve stands, held against the simulated valve itself.
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "punctual/bridge/process_image.hpp"
+#include "punctual/sim/plant_builder.hpp"
+#include "punctual/sim/simulation.hpp"
+#include "support/first_seed.hpp"
+#include "support/known_issue.hpp"
+
+namespace punctual::bridge::valve_position_test {
+namespace {
+
+constexpr FlowId valve{0};
+constexpr std::size_t device = 3;
+constexpr Duration period = 100ms;
+constexpr Duration deadline = 200ms;
+constexpr double open_by = 70;
+
+class ValvePosition : public testing::Test {
+protected:
+    /// Each start of the device makes a new one.
+    struct Actuator final : sim::DeviceProgram {
+        explicit Actuator(ValvePosition& owner) : test(owner) { test.stands_at_command = false; }
+        [[nodiscard]] Instant next_wakeup() const override { return is_open ? never : Instant::min(); }
+        void on_wakeup(Instant now, Device& own) override {
+            own.open(now, test.lists.flows[0].spec);
+            is_open = true;
+        }
+        Duration watchdog_time(const FlowSpec& /*flow*/) override { return test.lists.instruments.listed[0].watchdog; }
+        void on_watchdog(Instant /*now*/, FlowId /*flow*/) override { test.stands_at_command = false; }
+        void on_command(Instant /*now*/, FlowId /*flow*/, const Payload& /*payload*/) override {
+            test.stands_at_command = true;
+        }
+
+        ValvePosition& test;
+        bool is_open = false;
+    };
+
+    /// Commands the valve until the 40th second.
+    void begin(Duration watchdog, std::vector<Event> events = {}) {
+        sim::PlantBuilder builder;
+        for (const double y : {0, 1, 2}) builder.add_device(Role::gateway, {0, y});
+        builder.add_device(Role::actuator, {3, 0});
+        builder.add_flow(device, {.direction = Direction::down, .period = period, .deadline = deadline, .q = 0.9});
+        builder.plant.directory.instruments.add({.flow = valve, .watchdog = watchdog, .fail_safe = {0}});
+        lists = builder.plant.directory;
+        const auto make_actuator = [this](auto&&... /*unused*/) { return std::make_unique<Actuator>(*this); };
+        simulation.emplace(builder.plant, Scenario{.seed = first_seed(), .events = std::move(events)},
+                           sim::Options{.device_program = make_actuator, .control_program = sim::idle_controller});
+        simulation->run_for(2s);
+        simulation->controller().act([&](ControlPort& port) {
+            image.emplace(port);
+            port.open(valve);
+        });
+        while (simulation->now() < TrueTime{40s}) command_for_a_period();
+    }
+
+    void command_for_a_period() {
+        simulation->controller().act(
+            [&](ControlPort& port) { port.send(valve, format_of(lists, valve).pack({open_by}), port.now()); });
+        simulation->run_for(period);
+    }
+
+    /// What a client that starts now is told.
+    bool has_last_confirmed() {
+        sim::ControllerNode& client =
+            simulation->add_controller({.name = fmt::format("client-{}", ++clients), .role = ControllerRole::observer});
+        simulation->run_for(1s);
+        client.act([](ControlPort& port) { port.open(valve); });
+        simulation->run_for(2s);
+        return client.controller().status(valve).last_confirmed.has_value();
+    }
+
+    Directory lists;
+    bool stands_at_command = false;
+    int clients = 0;
+    std::optional<ProcessImage> image;
+    std::optional<sim::Simulation> simulation;
+};
+
+TEST_F(ValvePosition, KnownIssueTheLastConfirmedCommandOutlivesARestartOfTheValve) {
+    begin(10min, {{45s, 1s, event::PowerOff{{device}}}});
+    ASSERT_TRUE(has_last_confirmed());
+    ASSERT_TRUE(stands_at_command);
+    simulation->run_for(40s);
+    ASSERT_FALSE(stands_at_command);
+    expect_known_issue(has_last_confirmed(), {.right = false, .at_worst = true});
+    simulation->run_until(TrueTime{40s + 10min});
+    EXPECT_FALSE(has_last_confirmed());
+}
+
+TEST_F(ValvePosition, KnownIssueTheLastConfirmedCommandOutlivesAReplacementOfTheValve) {
+    begin(10min, {{45s, 5s, event::PowerOff{{device}}}});
+    ASSERT_TRUE(has_last_confirmed());
+    simulation->run_until(TrueTime{46s});
+    ++lists.version;
+    ++lists.devices[device].hardware;
+    simulation->provision(lists);
+    simulation->controller().act([&](ControlPort& port) { port.propose(lists); });
+    simulation->run_for(30s);
+    ASSERT_EQ(simulation->controller().controller().directory().version, lists.version);
+    ASSERT_FALSE(stands_at_command);
+    expect_known_issue(has_last_confirmed(), {.right = false, .at_worst = true});
+    simulation->run_until(TrueTime{40s + 10min});
+    EXPECT_FALSE(has_last_confirmed());
+}
+
+TEST_F(ValvePosition, KnownIssueSlowReceiptsMakeATightWatchdogSeemToHaveRunOut) {
+    begin(3 * period + deadline, {{41s, 1s, event::SlowDisk{{0, 1, 2}, 400ms}}});
+    int wrong_looks = 0;
+    for (int look = 0; look < 50; ++look) {
+        command_for_a_period();
+        ASSERT_TRUE(stands_at_command);
+        EXPECT_THAT(image->last_sound(valve), testing::ElementsAre(open_by));
+        wrong_looks += simulation->controller().controller().status(valve).watchdog_ran_out ? 1 : 0;
+    }
+    expect_known_issue(wrong_looks, {.right = 0, .at_worst = testing::Le(15)});
+}
+
+}  // namespace
+}  // namespace punctual::bridge::valve_position_test
