@@ -14,9 +14,10 @@ from urllib.request import urlopen
 
 from selenium.webdriver import ActionChains, Keys
 from selenium.webdriver.common.by import By
+from selenium.webdriver.support.wait import WebDriverWait
 
 from browser import PATIENCE_S, PILOT, PUNCTUAL, PageTest
-from known_issue import equal_to, expect_known_issue
+from known_issue import above, below, equal_to, expect_known_issue
 from ports import free_ports
 
 MARKUP = "<img src=x onerror=alert(1)>"
@@ -276,6 +277,17 @@ class Page(PageTest):
                 "        right('#rows .row > :last-child') - right('#rows')]")
             self.assertLessEqual(max(beyond), 0, width)
 
+    def test_known_issue_a_reason_leaves_the_whole_chart_in_view_on_a_small_screen(self) -> None:
+        self.addCleanup(self.browser.set_window_size, 1400, 1000)
+        self.browser.set_window_size(1366, 768)
+        self.browser.get(self.view(PILOT, self.folder / "record") + "#flow=PT-1040.PV&t=80")
+        self.wait_for(lambda: self.browser.execute_script("return outerWidth") == 1366)
+        self.wait_for_text("#flow-note", "degraded")
+        hidden = self.browser.execute_script(
+            "const bottom = (id) => document.getElementById(id).getBoundingClientRect().bottom;"
+            "return bottom('flow-chart') - bottom('flow-panel')")
+        expect_known_issue(hidden, right=below(1), at_worst=below(55))
+
     def test_a_link_pasted_into_an_open_tab_is_followed(self) -> None:
         self.browser.get(self.view(PILOT, self.folder / "record") + "#t=75")
         self.wait_for_text("#clock", "At 75 s")
@@ -461,6 +473,30 @@ class Page(PageTest):
         (plant / "flows.csv").write_text("\n".join(flows[:-1]))
         subprocess.run([PUNCTUAL, "apply", plant, "--state", state], capture_output=True, check=True)
         self.wait_for(lambda: any(row.split()[:2] == ["C.PV", "closed"] for row in self.texts("#rows .row")))
+
+    def test_known_issue_a_limited_credential_shows_a_relays_whole_load(self) -> None:
+        """A passes on 20 readings a second for B, and sends one of its own."""
+        plant, state = self.folder / "limited", self.folder / "limited state"
+        plant.mkdir()
+        (plant / "plant.toml").write_text(STEP_BY_STEP)
+        (plant / "devices.csv").write_text(
+            "device,role,x_m,y_m\nGW-1,gateway,0,0\nGW-2,gateway,0,1\nA,sensor,6,0\nB,sensor,12,0\n")
+        (plant / "flows.csv").write_text(
+            "flow,device,direction,period_ms,deadline_ms,q\nA.PV,A,up,1000,2000,0.9\nB.PV,B,up,50,2000,0.9\n")
+        self.start("run", plant, "--state", state)
+
+        def most_load(url: str) -> float:
+            with urlopen(url + "moment/newest.json") as answer:
+                relay = json.load(answer)["devices"][2]
+            return float(relay["load"] + relay["untraced"])
+
+        whole = self.live_view(plant, state)
+        self.wait_for(lambda: most_load(whole) > 10)
+        access = subprocess.check_output([PUNCTUAL, "credential", "guest", "--only", "A.PV", "--state", state],
+                                         text=True).strip()
+        limited = self.view(plant, "--access", access)
+        shown = WebDriverWait(self.browser, PATIENCE_S).until(lambda _: most_load(limited))
+        expect_known_issue(shown, right=above(10), at_worst=above(0))
 
     def test_a_live_plant_and_then_a_server_that_has_gone(self) -> None:
         state = self.folder / "state"
