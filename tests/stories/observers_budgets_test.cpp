@@ -83,6 +83,17 @@ TEST_F(ObserversBudget, IsSpentForNoControllerAndNoOtherCredential) {
     EXPECT_EQ(left_at(45s, restart(join(ControllerRole::primary, "bridge"))), budget);
 }
 
+TEST_F(ObserversBudget, IsNotSpentByThePauseOfAnotherThatRunsBesideIt) {
+    sim::ControllerNode& other = restart(join(ControllerRole::observer, "bridge"));
+    const int left = left_at(45s, *observer);
+    other.pause();
+    run_until(49s);
+    other.resume();
+    ASSERT_LT(left_at(55s, other), left);
+    simulation->network().reset_links(observer->port());
+    EXPECT_GE(left_at(60s, *observer), left - 10);
+}
+
 TEST_F(ObserversBudget, KnownIssueIsRefilledByARestartBeforeItsMark) {
     restart_at(31500ms);
     expect_known_issue(left_at(45s, *observer), {.right = testing::Le(budget - 28), .at_worst = testing::Le(budget)});

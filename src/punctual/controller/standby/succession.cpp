@@ -198,7 +198,10 @@ Succession::Change Succession::settle(bool has_promised) {
     if (!std::exchange(changed_, false) && !may_turn_out_watched_) return {std::exchange(to_save_, false)};
 
     const bool accounts_fell = settle_accounts();
-    const auto inherits = [&](std::uint64_t writer) { return !has_promised || succeeds(writer); };
+    // Observers don't hear each other, so one that runs beside this one would pass for a predecessor.
+    const auto inherits = [&](std::uint64_t writer) {
+        return !has_promised || (!around_.observer() && succeeds(writer));
+    };
     missed_.hold([&](const MissedReadings::Run& run) { return run.from < watching_from_ || inherits(run.writer); });
     // One that was cut off or frozen says what it missed before the takeover only once it is back.
     missed_.hold_before(caught_up_to_);
