@@ -68,7 +68,7 @@ A run in which a main rule was never put to the test fails as `untried`, and one
 | After a minute without a change, a sensor's application takes its flow for admitted exactly if a controller does | `wrong_grant` |
 | While one gateway is away, a controller is never without readings for 0.5 s | `stalled` |
 | History has all that was acknowledged: at the end always, and during faults unless it says that it may not | `history_lost`, `history_not_whole` |
-| It doubts itself only with two gateways away or catching up, or about a time that two lost disks held or that a full disk has dropped. It doubts commands also within 3 s of the end of a controller with which two gateways crashed, or one fell silent | `needless_doubt` |
+| It doubts itself only with two gateways away or catching up, or about a time that two lost disks held or that a full disk has dropped. It doubts commands also within 3 s of the end of a controller with which two gateways crashed, or one fell silent. If that controller lives to come back, the doubt must end within 10 s, so a run with a split shows [a known issue](../docs/known-issues.md) | `needless_doubt` |
 | It invents nothing, gives rows once and in order, keeps to a span, and has each sample time right | `history_wrong`, `history_span`, `history_time` |
 | It has each command with its issuer and outcome, and each change of status with its reason, but for a killed controller's last 350 ms of commands and 250 ms of changes | `history_command`, `history_status` |
 | It says that a controller fell silent only if none kept that flow admitted through those seconds. An `admitted` that nobody was told of lies just behind a mark, when a controller had the flow admitted | `history_wrong` |

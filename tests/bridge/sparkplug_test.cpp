@@ -85,6 +85,14 @@ protected:
         return serials;
     }
 
+    /// One session of the host has ended. No row is lost, and only those of its last seconds have come again, once.
+    void expect_repeats_only_of(int first_serial, int end_serial) {
+        EXPECT_THAT(heard_times(0), IsEmpty());
+        const std::vector<int> again = heard_times(2);
+        EXPECT_THAT(again, testing::Each(testing::AllOf(testing::Ge(first_serial), testing::Lt(end_serial))));
+        EXPECT_EQ(heard_times(1).size() + again.size(), plant.stored.size());
+    }
+
     /// The node sees the host's birth, so the broker does have that session.
     void connect_before_host(int host_since = 100) {
         node.on_connected(0);
@@ -100,6 +108,9 @@ protected:
         }
         in_flight.clear();
     }
+
+    /// Those of `resend`, and of the second between two bookmarks.
+    static constexpr int most_resent = 300;
 
     ModbusPlant plant;
     ProcessImage image{plant};
@@ -183,8 +194,9 @@ TEST_F(SparkplugNode, ItIsBornOnlyWhileTheHostsLatestStateIsOnline) {
     host_says(false, 101);
     in_flight.clear();
     EXPECT_EQ(hang_ups, 1);
+    const int had = heard.rbegin()->first + 1;
     connect(102);
-    EXPECT_THAT(heard_times(0), IsEmpty());
+    expect_repeats_only_of(0, had);
 }
 
 TEST_F(SparkplugNode, AHostsWillLeaveOrNewSessionBringsTheLastSecondsAgain) {
@@ -203,6 +215,17 @@ TEST_F(SparkplugNode, AHostsWillLeaveOrNewSessionBringsTheLastSecondsAgain) {
     }
 }
 
+TEST_F(SparkplugNode, AWillFromABrokerThatIsShuttingDownBringsOnlyTheLastSecondsAgain) {
+    connect();
+    run(20s);
+    turn();
+    host_says(false, 100);
+    node.on_disconnected();
+    run(1s);
+    connect(101);
+    expect_repeats_only_of(1000 - most_resent, 1000);
+}
+
 TEST_F(SparkplugNode, WhatABrokerHeldAsItDiedComesAgainHoweverLongItIsGone) {
     connect_before_host();
     run(20s);
@@ -210,8 +233,7 @@ TEST_F(SparkplugNode, WhatABrokerHeldAsItDiedComesAgainHoweverLongItIsGone) {
     node.on_disconnected();
     run(60s);
     connect(101);
-    EXPECT_THAT(heard_times(0), IsEmpty());
-    EXPECT_THAT(heard_times(2), testing::SizeIs(testing::Le(100)));
+    expect_repeats_only_of(1200 - most_resent, 1000);
 }
 
 TEST_F(SparkplugNode, KnownIssueWhatABrokerHeldAsItDiedIsLostIfTheHostKeepsItsTimestamp) {
@@ -236,7 +258,7 @@ TEST_F(SparkplugNode, ADeadHostsRestoredStateCostsNoRow) {
     }
     host_says(true, 101);
     connect(101);
-    EXPECT_THAT(heard_times(0), IsEmpty());
+    expect_repeats_only_of(1000 - most_resent, 1000);
 }
 
 TEST_F(SparkplugNode, KnownIssueADeadHostsStateThatStandsForAnHourIsBelievedOnceTheConnectionEnds) {

@@ -13,10 +13,12 @@ HistoryRow issued_command(Serial serial, Duration at, CommandOutcome outcome) {
 }
 
 /// How many of the commands come before an action of that time, by which the valve had reached `next_serial`.
+/// Without `since_start`, its row is as 0.4.0 stored it.
 std::ptrdiff_t place_of_action(const std::vector<HistoryRow>& commands, Duration at, Serial next_serial,
-                               Duration since_start = {}) {
-    const FailSafeEvidence action{.next_serial = next_serial, .since_start = since_start};
+                               std::optional<Duration> since_start = 0s) {
+    const FailSafeEvidence action{.next_serial = next_serial, .since_start = since_start.value_or(0s)};
     wire::HistoryReply reply{.changes = {wire::fail_safe_row(action, UtcTime{at}, 10ms)}};
+    if (!since_start) reply.changes[0].text = std::to_string(next_serial);
     FlowChanges changes;
     changes.take(reply);
     History answer{commands};
@@ -37,7 +39,10 @@ TEST(FlowChanges, AReplacedControllerThatGoesOnSendingPutsNoActionBeforeItsSucce
     const std::vector commands{issued_command(1, 1s, confirmed), issued_command(2, 9s, unknown),
                                issued_command(100, 3s, confirmed), issued_command(101, 10s, confirmed)};
     // The valve has restarted, with its flash or without.
-    for (const Serial next_serial : {100, 0}) EXPECT_EQ(place_of_action(commands, 7s, next_serial, 2s), 3);
+    for (const Serial next_serial : {100, 0}) {
+        EXPECT_EQ(place_of_action(commands, 7s, next_serial, 2s), 3);
+        EXPECT_EQ(place_of_action(commands, 7s, next_serial, std::nullopt), 3);
+    }
 }
 
 }  // namespace

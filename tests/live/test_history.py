@@ -99,9 +99,7 @@ class History(ServingTest):
         self.finish(run, interrupt=True)
         self.run_plant()
         eventually(self.readings)
-        # The first run may stop before its valve has reported a fail-safe action, and those rows then rightly warn.
-        for kind in "readings", "commands":
-            self.punctual("history", "--kind", kind)
+        self.punctual("history")
 
     def test_the_gateways_write_that_a_controller_was_killed_while_cut_off(self) -> None:
         run = self.run_plant()

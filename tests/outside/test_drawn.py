@@ -8,6 +8,7 @@ from collections.abc import Callable
 from typing import Any
 
 from check.draw import draw_plan
+from check.gateway_rules import UNKNOWN_COMMANDS
 from check.judge import judge
 from check.record import Record, micros
 from doctoring import RESTARTED, STANDBY, Doctoring, Line, shifted
@@ -214,6 +215,16 @@ class DrawnTest(Doctoring):
         for quality, age_s, caught in (3, 2, False), (3, 1, True), (2, 2, True):
             self.show(SENSOR, 12, 10, quality, age_s)
             self.assertEqual("modbus_age" in judge(self.plant, self.record).broken, caught)
+
+    def test_doubt_of_commands_that_outlasts_a_split(self) -> None:
+        """The split is from 92.5 to 96.3 s, and both controllers live through it."""
+        span = [str(self.kept.zero_unix + micros(time)) for time in (92, 93)]
+        for asked_s, caught in (104, False), (112, True):
+            asked = str(micros(asked_s))
+            self.doctor("history/prober.tsv", "commands", VALVE,
+                        lambda lines: [["commands", asked, VALVE, UNKNOWN_COMMANDS, "", *span, asked]])
+            found = judge(self.plant, self.record).broken["needless_doubt"]
+            self.assertEqual(any(UNKNOWN_COMMANDS in text for text in found), caught, asked_s)
 
     def test_registers_that_withhold_a_value_without_cause(self) -> None:
         sent_s = self.sent_after(SENSOR, 10)[1] / 1e6

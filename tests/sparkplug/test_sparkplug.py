@@ -102,6 +102,15 @@ class Sparkplug(ServingTest):
                 self.assertAlmostEqual(point.time_ms, 1000 * datetime.fromisoformat(row["time"]).timestamp(), delta=1)
         return sum(count - 1 for count in Counter(point.properties["serial"] for point in heard).values())
 
+    def repeats_in_a_new_session(self) -> int:
+        """Only the rows that the dead host had may come again, and each of them once."""
+        had = Counter(point.properties["serial"] for point in self.host.rows(PRESSURE))
+        self.host.connect()
+        repeats = self.repeats()
+        heard = Counter(point.properties["serial"] for point in self.host.rows(PRESSURE))
+        self.assertEqual(set((heard - had).values()), {1})
+        return repeats
+
     def refusals(self) -> str:
         return "\n".join(row["detail"] for row in self.attempt("history", "--kind", "audit"))
 
@@ -135,8 +144,7 @@ class Sparkplug(ServingTest):
         self.await_stored(20)
         self.host.die()
         start_mosquitto(self, self.scratch, self.port)
-        self.host.connect()
-        in_doubt = self.repeats()
+        in_doubt = self.repeats_in_a_new_session()
         self.assertGreaterEqual(sum(point.is_historical for point in self.host.rows(PRESSURE)), 20)
         self.assertGreater(self.host.births[-1], self.host.births[0])
 
@@ -154,8 +162,23 @@ class Sparkplug(ServingTest):
         self.await_stored(10)
         self.host.die()
         start_mosquitto(self, self.scratch, self.port)
-        self.host.connect()
-        self.repeats()
+        self.repeats_in_a_new_session()
+
+    def test_rows_from_before_the_span_of_resend_do_not_come_again(self) -> None:
+        self.start_bridge("--resend", "2")
+
+        def live() -> list[int]:
+            return [point.properties["serial"] for point in self.host.rows(PRESSURE) if not point.is_historical]
+
+        early = live()
+        # Those are 5 s, which leaves one for the gap between bookmarks and two for a busy machine.
+        eventually(lambda: len(live()) >= len(early) + 25)
+        self.host.publish(STATE, self.host.state(False, self.host.since).encode(), "-r")
+        eventually(lambda: self.host.deaths == [0])
+        self.host.die()
+        self.assertGreater(self.repeats_in_a_new_session(), 0)
+        again = {point.properties["serial"] for point in self.host.rows(PRESSURE) if point.is_historical}
+        self.assertEqual(again.intersection(early), set())
 
     def test_history_fills_the_gap_of_a_planned_stop_of_the_host_or_the_bridge(self) -> None:
         bridge = self.start_bridge()
@@ -165,8 +188,7 @@ class Sparkplug(ServingTest):
         eventually(lambda: self.host.deaths == [0])
         self.host.die()
         self.await_stored(10)
-        self.host.connect()
-        in_doubt = self.repeats()
+        in_doubt = self.repeats_in_a_new_session()
         twin = self.punctual("mqtt", "--broker", str(self.port), "--sparkplug", NODE, status=2)
         self.assertIn("another bridge", twin)
         self.finish(bridge, interrupt=True)

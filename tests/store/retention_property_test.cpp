@@ -148,7 +148,7 @@ protected:
     int disks = 0;
     Serial stored = 0;
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, RealStores, ::testing::Values(0, 1, 2, 3, 5, 8));
+INSTANTIATE_TEST_SUITE_P(Seeds, RealStores, ::testing::Values(0, 1, 2, 3, 4, 5, 8));
 
 TEST_P(RealStores, KeepEveryRowWithinTheLimitsAndKeepToThem) {
     for (int round = 0; round < 10 && !HasFailure(); ++round) {

@@ -1,6 +1,7 @@
 """One gateway's absence stops neither delivery nor history, as docs/gateways.md says."""
 from bisect import bisect_left
 from itertools import combinations, pairwise
+from math import inf
 from typing import NamedTuple
 
 import audit
@@ -60,16 +61,22 @@ def possible_losses(record: Record, away: list[Absence]) -> list[tuple[int, Span
     return losses
 
 
-def unknown_commands(record: Record) -> list[Span]:
-    """Around each end of a controller with which two gateways crashed, or one fell silent."""
+def unknown_commands(record: Record) -> list[tuple[float, Span]]:
+    """Around each silence of a controller with which two gateways crashed, or one fell silent. Each span comes with
+    the time until which it may be doubted: a controller that lives to come back writes all its rows."""
     def near(spans: list[Span], time: int) -> bool:
         return any(abs(start - time) <= TOGETHER for start, _ in spans)
 
     splits = [span_of(fault) for fault in record.splits()]
     silences = splits + [span for name in record.gateways for span in record.outages(name, "pause")]
-    ends = [start for seat in (*SEATS, "modbus") for start, _ in record.outages(seat) + splits]
-    return [(end - TOGETHER, end + TOGETHER) for end in ends
-            if near(silences, end) or sum(near(record.outages(name, "power_off"), end) for name in record.gateways) > 1]
+    unknown = []
+    for seat in (*SEATS, "modbus"):
+        for start, end in record.outages(seat) + splits:
+            crashes = sum(near(record.outages(name, "power_off"), start) for name in record.gateways)
+            if near(silences, start) or crashes > 1:
+                dies = any(start <= death <= end + REPAIR for death, _ in record.outages(seat, "power_off"))
+                unknown.append((inf if dies else end + REPAIR, (start - TOGETHER, start + TOGETHER)))
+    return unknown
 
 
 def check_doubts(record: Record, away: list[Absence], verdict: Verdict) -> None:
@@ -94,7 +101,8 @@ def check_doubts(record: Record, away: list[Absence], verdict: Verdict) -> None:
     for historian, diary in record.historians.items():
         for kind, name in diary.lines.keys() - {("directory", "")}:
             for answer in record.answers(historian, kind, name):
-                if kind == "commands" and overlaps(unknown, answer.since, answer.until):
+                in_doubt = (span for until, span in unknown if answer.asked <= until)
+                if kind == "commands" and overlaps(in_doubt, answer.since, answer.until):
                     reasons = (reason for reason in answer.doubt.split("; ") if reason != UNKNOWN_COMMANDS)
                     answer = answer._replace(doubt="; ".join(reasons))
                 if not may_doubt(historian, answer):

@@ -178,7 +178,8 @@ void HistoryChecker::check_answer(const Question& question, const History& histo
     check_warning(question, warning);
     check_fail_safes(question, history);
     if (has_forgotten) check_forgetting(question);
-    if (history.gaps.empty())
+    // An overdue report excuses no firing that the valve has had time to report.
+    if (gaps.empty() && !has_forgotten)
         check_missing_fail_safes(question, std::ranges::count(history.rows, RowKind::fail_safe, &HistoryRow::kind));
 }
 

@@ -58,8 +58,9 @@ private:
     void check_fail_safes(const Question& question, const History& history);
     /// An answer lacks no firing that the valve has had time to report, unless it warns.
     void check_missing_fail_safes(const Question& question, std::size_t returned);
-    /// That the valve has forgotten firings needs a restart before it had time to report one, or many firings.
+    /// That a report is overdue needs a valve that has not just given a receipt.
     void check_silence(const Question& question);
+    /// That the valve has forgotten firings needs a restart before it had time to report one, or many firings.
     void check_forgetting(const Question& question);
     /// Whether its receipts have come through for long enough, from its last firing or start before `time` until then.
     [[nodiscard]] bool has_had_time_to_report(FlowId valve, TrueTime time) const;
