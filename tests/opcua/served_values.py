@@ -1,13 +1,18 @@
 """Tests of the server's parts, with no plant. They run in the server's Python, which has asyncua."""
+import asyncio
+import time
 import unittest
 from datetime import UTC, datetime
 from types import SimpleNamespace
 from typing import Any
 from unittest import mock
 
+from asyncua import ua
+
 from punctual import Reading
 from punctual.opcua import feed
 from punctual.opcua.monitoring import is_news
+from punctual.opcua.subscription import Subscription
 from punctual.opcua.tags import OVERFLOW, data_value
 
 
@@ -43,6 +48,28 @@ class Values(unittest.IsolatedAsyncioTestCase):
         plant.late_readings += 1
         self.assertEqual(await flags(5), [False])
         self.assertEqual(await flags(7, 8, 10), [True, False, False])
+
+    async def test_a_subscription_outlives_a_pause_of_the_server(self) -> None:
+        now = time.monotonic()
+        terms = ua.CreateSubscriptionResult(1, 20, RevisedLifetimeCount=60, RevisedMaxKeepAliveCount=1)
+        delete = mock.Mock()
+        subscription = Subscription(terms, mock.Mock(), mock.AsyncMock(), ua.NodeId(), lambda _: None, delete)
+
+        async def let_pass(seconds: float) -> None:
+            nonlocal now
+            now += seconds
+            for _ in range(200):
+                await asyncio.sleep(0)
+
+        with mock.patch("time.monotonic", lambda: now):
+            await subscription.start()
+            await let_pass(0)
+            await let_pass(3)
+            delete.assert_not_called()
+            # A caller that asks for nothing still loses it.
+            for _ in range(70):
+                await let_pass(0.03)
+            delete.assert_called_once()
 
 
 unittest.main()

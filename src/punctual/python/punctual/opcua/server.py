@@ -13,7 +13,7 @@ from typing import Any
 from asyncua import Server, ua
 from asyncua.common.utils import ServiceError
 from asyncua.crypto.permission_rules import User, UserRole
-from asyncua.server import binary_server_asyncio
+from asyncua.server import binary_server_asyncio, subscription_service
 from asyncua.server import server as asyncua_server
 from asyncua.server.internal_server import InternalServer
 
@@ -26,6 +26,7 @@ from .front import Front
 from .grants import KEPT_S, Grants, areas_of
 from .nodes import NAMESPACE, Nodes
 from .session import Session
+from .subscription import Subscription
 from .writes import Writer
 
 POLICIES = [ua.SecurityPolicyType.Aes256Sha256RsaPss_SignAndEncrypt,
@@ -161,6 +162,7 @@ class PlantServer(InternalServer):
 async def serve(settings: Settings, plant: Plant, folder: Folder) -> None:
     binary_server_asyncio.UaProcessor = Channel
     asyncua_server.BinaryServer = Front
+    subscription_service.InternalSubscription = Subscription
     inner = PlantServer(settings, plant, folder)
     server = Server(inner)
     server.name, server.manufacturer_name, server.product_uri = "Punctual", "Punctual", "urn:punctual"
