@@ -28,6 +28,8 @@ class Subscriptions(ServerTest):
                          {"interval": 20, "queue": 5})
         self.assertEqual(client("subscribe", nodes=["PT-1.PV"], queue=1, deadband=0, interval=1000),
                          {"interval": 1000, "queue": 10})
+        self.assertEqual(client("subscribe", nodes=["PT-1.PV"], queue=1, deadband=0, interval=60_000),
+                         {"interval": 60_000, "queue": 10})
 
     def test_a_flow_keeps_its_state_when_its_units_are_filled_in(self) -> None:
         self.run_plant()
@@ -68,6 +70,12 @@ class Subscriptions(ServerTest):
         with socket.create_connection(("127.0.0.1", self.port), 20) as link:
             link.sendall(b"MSGF" + struct.pack("<5I", 24, 7, 13, 1, 1))
             self.assertEqual(link.makefile("rb").read()[:4], b"ERRF")
+
+    def test_a_resumed_session_outlives_its_former_connection_and_one_that_has_ended_says_so(self) -> None:
+        self.run_plant()
+        self.serve("--open-reads")
+        said = self.call(PYTHON, Path(__file__).with_name("resumer.py"), f"opc.tcp://127.0.0.1:{self.port}")
+        self.assertEqual(said.split()[-2:], ["Good", "BadSessionIdInvalid"])
 
     def test_what_the_server_leaves_out_or_cannot_type_is_said(self) -> None:
         os.environ["PYTHONPATH"] = f"{os.environ['PUNCTUAL_BUILD']}/python"

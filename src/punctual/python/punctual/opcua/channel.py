@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING, Any
 
 from asyncua import ua
 from asyncua.common.utils import ServiceError
+from asyncua.server.internal_session import SessionState
 from asyncua.server.uaprocessor import UaProcessor
 from asyncua.ua.ua_binary import nodeid_from_binary, struct_to_binary, uatcp_to_binary
 
@@ -121,14 +122,28 @@ class Channel(UaProcessor):
             await self._admit(self.session or self.iserver.lookup_external_session(requesthdr.AuthenticationToken))
         elif self.session and self.session.is_activated() and threading.current_thread() is not self._front_thread:
             await self.iserver.await_grant(self.session)
-        goes_on: bool = await super()._process_message(typeid, requesthdr, seqhdr, body)
+        try:
+            goes_on: bool = await super()._process_message(typeid, requesthdr, seqhdr, body)
+        except ServiceError as error:
+            # Only this code makes a caller open a new session.
+            has_ended = self.session and self.session.state is SessionState.Closed
+            if has_ended and error.code == Codes.BadSessionNotActivated:
+                raise ServiceError(Codes.BadSessionIdInvalid) from error
+            raise
         if self.session and typeid == CREATE:
             self.session.certificate = self._proved_certificate()
         elif self.session and typeid == ACTIVATE:
-            for subscription in self.session.subscription_service.subscriptions.values():
-                subscription.pub_result_callback = self.forward_publish_response
-                subscription.pub_request_callback = self.get_publish_request
+            self._take_over(self.session)
         return goes_on
+
+    def _take_over(self, session: Session) -> None:
+        """The caller may have lost its former connection without the server's hearing of it."""
+        former, session.channel = session.channel, self
+        if former and former is not self and former.session is session:
+            self._front.call_soon_threadsafe(former._transport.abort)
+        for subscription in session.subscription_service.subscriptions.values():
+            subscription.pub_result_callback = self.forward_publish_response
+            subscription.pub_request_callback = self.get_publish_request
 
     async def _admit(self, session: Session | None) -> None:
         """asyncua gives a session to whoever names its token, before it checks anything, so this comes first."""
@@ -139,7 +154,9 @@ class Channel(UaProcessor):
         await self.iserver.admit(session)
 
     def _should_close_session_on_transport_loss(self) -> bool:
-        return not (self.session and self.session.is_activated() and self.session.subscription_service.subscriptions)
+        if not self.session or self.session.channel not in (None, self):
+            return False
+        return not (self.session.is_activated() and self.session.subscription_service.subscriptions)
 
 
 async def _in_turn(turn: asyncio.Lock, work: Coroutine[Any, Any, None]) -> None:

@@ -16,6 +16,9 @@ from asyncua.server.monitored_item_service import MonitoredItemService
 from .nodes import Nodes
 from .tags import OVERFLOW
 
+# While the server encodes one caller's queues, it serves no readings to the others.
+LONGEST_REVISED_QUEUE = 10
+
 
 def unknown_node() -> ua.DataValue:
     return ua.DataValue(StatusCode=ua.StatusCode(ua.StatusCodes.BadNodeIdUnknown))
@@ -43,12 +46,13 @@ class Monitoring(MonitoredItemService):
         self._nodes = nodes
 
     def _queue_size(self, node: ua.NodeId, requested: int) -> int:
-        """A queue of one would drop readings and may not say so, so it is made to hold those of two intervals."""
+        """A queue of one would drop readings and may not say so, so it grows towards two intervals' readings."""
         size: int = self._revise_queue_size(requested)
         if size > 1 or node not in self._nodes.variables:
             return size
         period_ms = 1000 * self._nodes.variables[node][0].flow.period
-        return int(self._revise_queue_size(2 * math.ceil(self.isub.data.RevisedPublishingInterval / period_ms)))
+        interval_ms: float = self.isub.data.RevisedPublishingInterval
+        return min(2 * math.ceil(interval_ms / period_ms), LONGEST_REVISED_QUEUE)
 
     def _make_monitored_item_common(self, params: ua.MonitoredItemCreateRequest) -> tuple[Any, Any]:
         result, item = super()._make_monitored_item_common(params)

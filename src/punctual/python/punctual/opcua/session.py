@@ -20,6 +20,7 @@ from .tags import Tag
 from .writes import Reception
 
 if TYPE_CHECKING:
+    from .channel import Channel
     from .server import PlantServer
 
 RECEPTION: ContextVar[Reception] = ContextVar("reception")  # Of the request that is being served.
@@ -32,6 +33,7 @@ class Session(InternalSession):
     iserver: "PlantServer"
     certificate = b""  # Whose key the channel that made the session has proved.
     grant: Grant | None = None
+    channel: "Channel | None" = None  # On which it was last activated.
 
     def __init__(self, server: "PlantServer", name: Any, user: User) -> None:
         # asyncua's sessions share one table of subscriptions, in which each can read and take the others'.
