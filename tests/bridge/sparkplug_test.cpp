@@ -21,6 +21,7 @@ protected:
     [[nodiscard]] UtcTime time_of_day() const override { return plant.date(); }
     void publish(std::string_view type, std::string payload) override {
         births += type == "NBIRTH" ? 1 : 0;
+        has_sent_fault |= type == "NDATA" && payload.find("fault") != std::string::npos;
         for (protozero::pbf_reader fields(payload); type == "NDATA" && fields.next(2);) take(fields.get_message());
     }
     void probe() override {}
@@ -117,6 +118,7 @@ protected:
     std::size_t followed = 0;
     int births = 0;
     int hang_ups = 0;
+    bool has_sent_fault = false;
     std::vector<int> in_flight;
     std::map<int, int> heard;
     EdgeNode node{plant, image, *this, {.primary_host = "scada", .resend = 5s}, {{.until = UtcTime{}}}};
@@ -283,6 +285,26 @@ TEST_F(SparkplugNode, ANewNodeGoesBackToWhatTheHostOfTheLastHadOnlyIfThatSession
     EXPECT_EQ(next.bookmark().cursor.until, node.bookmark().cursor.until);
     next.on_host_state(R"({"online": false, "timestamp": 100})");
     EXPECT_EQ(next.bookmark().cursor.until, host.has_had.cursor.until);
+}
+
+TEST_F(SparkplugNode, AStoredRowIsJudgedByTheLimitsOfItsTime) {
+    for (int row = 0; row < 10; ++row) sample();
+    plant.store(pressure, {1}, {});
+    plant.listed.ranges.insert(plant.listed.ranges.begin(), {pressure, {0, 5}});
+    plant.change_meter(plant.listed.instruments.of(meter).variables);
+    connect();
+    run(10s, false);
+    EXPECT_EQ(heard[9], 1);
+    EXPECT_FALSE(has_sent_fault);
+}
+
+TEST_F(SparkplugNode, AStoredWholeNumberIsNotRoundedToFitAFloat) {
+    for (const double total : {7, 16'777'509}) plant.store(meter, {total, 0}, {});
+    plant.listed.instruments.add_revisions({{meter, {}, 9, plant.listed.instruments.of(meter).variables}});
+    plant.change_meter({{"total", ValueType::float32}});
+    connect();
+    run(10s, false);
+    EXPECT_THAT(heard, ElementsAre(testing::Key(7)));
 }
 
 TEST_F(SparkplugNode, HistoryKeepsUpOverAFarLink) {

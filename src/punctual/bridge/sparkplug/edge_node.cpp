@@ -291,19 +291,22 @@ Datum EdgeNode::datum_of(const HistoryRow& row, const PayloadFormat& format) {
     const Direction direction = format.flow().direction;
     const Values values = row.payload.empty() ? Values{} : format.unpack(row.payload);
     Datum datum{row.at, values.numbers, quality_of(values, row, direction), row.serial, true};
-    if (row.payload.empty() || !values.numbers.empty()) return datum;
+    if (row.payload.empty()) return datum;
 
     const auto [past, is_new] = past_formats_.try_emplace({row.flow, row.payload.label.meaning, row.payload.size()});
     if (is_new) past->second = PastFormats(port_.directory(), row.flow).format_of(row.payload);
     const Values then = past->second.unpack(row.payload);
     if (then.numbers.empty()) return datum;
+    // The present limits are not those of its time.
     datum.quality = quality_of(then, row, direction);
+    if (!values.numbers.empty()) return datum;
     const std::vector<Variable>& earlier = past->second.format.variables();
     for (const Variable& variable : format.variables()) {
         const auto same = std::ranges::find(earlier, variable.name, &Variable::name);
         const double value = same != earlier.end() ? then.numbers.at(same - earlier.begin()) : 0;
         if (same == earlier.end() || (!same->units.empty() && same->units != variable.units) ||
-            !misfit(variable.type, value).empty())
+            !misfit(variable.type, value).empty() ||
+            (traits_of(same->type).whole && variable.type == ValueType::float32 && static_cast<float>(value) != value))
             datum.lacking.push_back(datum.numbers.size());
         datum.numbers.push_back(value);
     }
