@@ -23,7 +23,8 @@ public:
         return {.flow = flow,
                 .in_charge = opened.contains(flow) && flow != taken,
                 .vacant = flow != taken,
-                .reachable = flow != cut_off};
+                .reachable = flow != cut_off,
+                .least_delay = least_delay};
     }
     [[nodiscard]] std::vector<GatewayStatus> gateways() const override {
         return {{.gateway = Address{0}, .restarts = gateway_restarts}, {Address{1}}, {Address{2}}};
@@ -97,6 +98,7 @@ public:
     std::optional<FlowId> taken;  ///< By another controller.
     std::optional<FlowId> cut_off;
     bool gateway_restarts = false;
+    Duration least_delay{};
     std::set<FlowId> opened;
     std::vector<std::string> commands;
     std::vector<HistoryRow> stored;

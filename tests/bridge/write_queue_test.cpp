@@ -57,6 +57,19 @@ TEST_F(QueuedWrites, EachRefusalHasItsReasonAndOpensNoValve) {
     EXPECT_THAT(plant.opened, IsEmpty());
 }
 
+TEST_F(QueuedWrites, OneThatHasNoTimeLeftOnceItsValveIsTakenIsRefusedAndTheNextGoes) {
+    plant.least_delay = 450ms;
+    write(control_valve, {1});
+    EXPECT_TRUE(queue.send());
+    plant.time += 50ms;
+    EXPECT_FALSE(queue.send());
+    dispatcher.release_idle_valves();
+    write(control_valve, {2}, 40ms);
+    EXPECT_FALSE(queue.send());
+    EXPECT_THAT(ends, ElementsAre(Dispatch::late, Dispatch::sent));
+    EXPECT_THAT(plant.commands, ElementsAre("2"));
+}
+
 TEST_F(QueuedWrites, OneThatWaitsThroughAChangeOfItsRowIsRefused) {
     write(control_valve, {90});
     EXPECT_TRUE(queue.send());

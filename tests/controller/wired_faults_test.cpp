@@ -211,6 +211,17 @@ TEST_F(WiredFaults, CommandsLeaveAGatewayWhoseWireIsSlow) {
     EXPECT_THAT(seat.marks(valve), testing::IsEmpty());
 }
 
+// The bridges refuse a write that has less left of its deadline.
+TEST_F(WiredFaults, AValvesLeastDelayFollowsTheWire) {
+    Seat& seat = add({valve});
+    admit(seat, valve);
+    const Duration near = seat.controller.status(valve).least_delay;
+    EXPECT_LT(near, 5ms);
+    for (FakeGateway& gateway : gateways) gateway.lag_to = 40ms;
+    run_for(2s);
+    EXPECT_NEAR(to_ms(seat.controller.status(valve).least_delay - near), 40, 1);
+}
+
 // The Modbus server holds a write back for so long.
 TEST(PlannedRestart, IsShownUntilItsGatewayIsOverdue) {
     Bench bench;

@@ -7,9 +7,10 @@
 
 namespace punctual::bridge {
 
-bool ValveWrites::may_send(const Reception& write, const FlowSpec& flow, Instant now) const {
+bool ValveWrites::may_send(const Reception& write, const FlowSpec& flow, Instant now, Duration least_delay) const {
     // The controller sends nothing that may have expired by another clock.
-    return now < write.earliest + std::min(flow.deadline - control::drift_over(flow.deadline), longest_wait) &&
+    const Duration life = flow.deadline - control::drift_over(flow.deadline);
+    return now < write.earliest + std::min(life - least_delay, longest_wait) &&
            (write.connection == last_.connection || write.earliest >= last_.latest);
 }
 

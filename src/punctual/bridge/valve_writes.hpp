@@ -22,7 +22,9 @@ public:
     static constexpr Duration longest_wait = 200ms;
 
     /// False for a write that has waited too long, or that may be older than the last one sent.
-    [[nodiscard]] bool may_send(const Reception& write, const FlowSpec& flow, Instant now) const;
+    /// `least_delay` is as in `FlowStatus`.
+    [[nodiscard]] bool may_send(const Reception& write, const FlowSpec& flow, Instant now,
+                                Duration least_delay = {}) const;
     void on_sent(const Reception& write, const FlowSpec& flow);
     void on_unconfirmed(Instant issued);
     /// Whether, since the command of `confirmed`, each write has come in time and none has ended unconfirmed.

@@ -15,7 +15,7 @@ bool is_available(const FlowStatus& valve) { return valve.in_charge || valve.vac
 }  // namespace
 
 std::string_view reason_of(Dispatch refusal) {
-    if (refusal == Dispatch::late) return "the write has waited too long";
+    if (refusal == Dispatch::late) return "the write has waited too long to get there within its deadline";
     if (refusal == Dispatch::taken) return "another controller has it, or this one has only just started";
     if (refusal == Dispatch::outdated) return "its row has changed since the write came";
     return "there is no way to it";
@@ -60,8 +60,10 @@ Dispatch WriteDispatcher::command(const std::map<FlowId, Payload>& commands, con
     const auto all = [&](const auto& holds) {
         return std::ranges::all_of(commands, [&](const auto& command) { return holds(command.first); });
     };
-    const bool is_timely =
-        all([&](FlowId valve) { return valves_.at(valve).writes.may_send(reception, format(valve)->flow(), now); });
+    const bool is_timely = all([&](FlowId valve) {
+        return valves_.at(valve).writes.may_send(reception, format(valve)->flow(), now,
+                                                 port_.status(valve).least_delay);
+    });
     const bool are_available = all([this](FlowId valve) { return is_available(port_.status(valve)); });
     const bool are_reachable = all([this](FlowId valve) { return port_.status(valve).reachable; });
     const bool may_go = is_timely && are_available;

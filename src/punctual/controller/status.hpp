@@ -89,6 +89,8 @@ struct FlowStatus {
     /// When its watchdog ran out after its last receipt, if it has. Until `fail_safe` says more, its position is
     /// unknown: it has failed safe, unless it obeys commands of which this client does not hear.
     std::optional<Instant> watchdog_ran_out;
+    /// What the wire and the hops take from a command's deadline at best. With less left, it can't be obeyed.
+    Duration least_delay{};
 
     /// A command that is sent now goes out at once, unless its deadline has passed.
     [[nodiscard]] bool can_command() const { return in_charge && reachable; }

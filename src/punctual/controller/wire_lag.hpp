@@ -25,8 +25,12 @@ public:
         add(Direction::down, beat.echo->received_at - controllers_view_.earliest_there(beat.echo->sent_at));
     }
     /// The least over a whole `span` or more, so pulses that have waited out a pause of the controller don't raise it.
-    [[nodiscard]] Duration least(Direction direction = Direction::up) const {
+    [[nodiscard]] Duration measured(Direction direction) const {
         return std::min(before_.at(number(direction)), least_.at(number(direction)));
+    }
+    /// The same, less all that the worst clocks could have added.
+    [[nodiscard]] Duration least(Direction direction = Direction::up) const {
+        return std::max(0us, measured(direction) - clock_allowance);
     }
 
 private:
@@ -38,7 +42,7 @@ private:
 
     void add(Direction direction, Duration lag) {
         Duration& least = least_.at(number(direction));
-        least = std::clamp(lag - clock_allowance, 0us, least);
+        least = std::clamp(lag, 0us, least);
     }
 
     PeerClock gateways_view_{0};

@@ -36,6 +36,8 @@ constexpr Duration rival_memory = 1s;
 // A hop rounds a receipt's age up by 4 ms on average and 8 ms at most. The average would hide half of the slow
 // commands.
 constexpr Duration receipt_rounding = 6ms;
+// A short frame and the radio's turn, with no wait for a slot.
+constexpr Duration shortest_hop = 1ms;
 
 // For this long after a valve has got its file, the commands that it refused explain its mark.
 constexpr Duration refusals_memory = 60s;
@@ -335,6 +337,7 @@ FlowStatus ValveFlow::status() const {
     status.vacant = around().last_receipt == never && charge_.may_ask(lookout, has_way());
     const auto route = routes_.best(around().now, around().gateways);
     status.reachable = route && !may_be_fenced() && sent_.size() < max_unsettled && !awaits_opening();
+    if (route) status.least_delay = route->gateway->lag.measured(Direction::down) + route->path.hops * shortest_hop;
     if (charge_.held()) status.commands_per_second = commands_per_second();
     if (!rival().empty()) {
         status.commands_per_second = rival_claim_.commands_per_second;
