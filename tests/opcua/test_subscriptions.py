@@ -28,8 +28,8 @@ class Subscriptions(ServerTest):
                          {"interval": 20, "queue": 5})
         self.assertEqual(client("subscribe", nodes=["PT-1.PV"], queue=1, deadband=0, interval=1000),
                          {"interval": 1000, "queue": 10})
-        self.assertEqual(client("subscribe", nodes=["PT-1.PV"], queue=1, deadband=0, interval=60_000),
-                         {"interval": 60_000, "queue": 10})
+        self.assertEqual(client("subscribe", nodes=["PT-1.PV"], queue=1, deadband=0, interval=2000),
+                         {"interval": 2000, "queue": 10})
 
     def test_a_flow_keeps_its_state_when_its_units_are_filled_in(self) -> None:
         self.run_plant()
