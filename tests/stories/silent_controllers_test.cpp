@@ -108,6 +108,18 @@ TEST_F(SilentController, LeavesNoMarkOnASensorThatItsStandbyHas) {
     end();
 }
 
+TEST_F(SilentController, LeavesNoMarkOnASensorOfAStandbyThatStartedWhileAGatewayWasOff) {
+    trial.standby = true;
+    trial.mishaps.push_back({Mishap::Kind::standby_off, 10s, 20s});
+    happens(25s, 21s, event::PowerOff{{2}});
+    kill_controller(45s, 10s);
+    begin(80s);
+    run_until(60s);
+    EXPECT_THAT(silences(sensor), IsEmpty());
+    EXPECT_THAT(silences(sensor, 44s), IsEmpty());
+    end();
+}
+
 TEST_F(SilentController, ThatAloneHadLostAGatewayDoesNotLeaveItLostInHistory) {
     trial.standby = true;
     kill_controller(30s, 5s);

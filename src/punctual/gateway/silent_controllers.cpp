@@ -208,9 +208,11 @@ bool SilentControllers::misses_a_controller(Instant now) const {
 std::vector<wire::HistoryRow> SilentControllers::rows_of(Instant now, const Known& silent, Instant heard_at) const {
     // A controller that has outlived this one writes those flows' history, or gets such rows in its turn.
     NumberSet flows = silent.flows;
+    // If the peers heard it while this gateway was off, only they know which ones did. They write the other rows.
+    const bool saw_no_end = heard_at > silent.heard_at + note_period + usual_silence;
     for (const auto& [instance, other] : known_) {
-        const bool ran_beside_it = !silent.saved_date || other.was_saved;
-        if (ran_beside_it && other.heard_at > silent.heard_at) flows.remove(other.flows);
+        const bool may_have_run_beside_it = !silent.saved_date || other.was_saved || saw_no_end;
+        if (may_have_run_beside_it && other.heard_at > silent.heard_at) flows.remove(other.flows);
     }
     // A change's serial is its date, and orders it. The margin is for the errors of the controller's own dates.
     const UtcTime at = clock_.utc(heard_at + beat_period);
