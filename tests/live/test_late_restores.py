@@ -3,6 +3,7 @@ import os
 import random
 import shutil
 import subprocess
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -135,6 +136,21 @@ class AfterChanges(ServingTest):
             self.punctual(*restore)
         self.expect_saved_rows(self.plant)
 
+    def test_a_finished_restore_can_be_run_again_with_the_same_backup_only(self) -> None:
+        run = self.back_up()
+        time.sleep(1)  # Backups are dated to the second.
+        self.punctual("backup", "later")
+        self.finish(run, interrupt=True)
+        shutil.rmtree(self.state)
+        into = self.plant, "--state", self.state
+        for _ in range(2):
+            self.punctual("restore", "later", *into)
+        self.assertIn("may have later history", self.punctual("restore", "saved", *into, status=2))
+        self.lose_disks()
+        for _ in range(2):
+            self.punctual("restore", "later", *into)
+        self.expect_saved_rows(self.plant)
+
 
 class LeftStores(SpreadTest):
     def restore_and_deploy(self) -> None:
@@ -172,6 +188,24 @@ class LeftStores(SpreadTest):
         self.stop_gateways("GW-1")
         self.punctual("provision", self.plant, "--addresses", "addresses.toml", "--state", self.state)
         self.assertFalse(list(self.state.glob("gateways/*/disk")))
+
+    def test_a_gateway_that_has_yet_to_start_keeps_its_restored_store_if_another_had_none(self) -> None:
+        self.spread()
+        self.stop_gateways("GW-1")
+        self.punctual("backup", "saved", status=1)
+        self.stop_gateways("GW-2", "GW-3")
+        shutil.rmtree(self.machine("gateways"))
+        self.punctual("restore", "saved", self.plant, "--state", self.state)
+        shutil.copytree(self.state / "gateways", self.machine("gateways"))
+        for name in "GW-1", "GW-2":
+            self.start_gateway(name)
+
+        def has_set_aside() -> bool:
+            self.punctual("provision", self.plant, "--addresses", "addresses.toml", "--state", self.state)
+            return not (self.state / "gateways/GW-2/disk").exists()
+
+        eventually(has_set_aside)
+        self.assertTrue((self.state / "gateways/GW-3/disk/store.sqlite").exists())
 
     def test_the_stores_of_such_a_run_are_not_taken_for_whole_after_a_recovery(self) -> None:
         self.finish(self.run_plant(), interrupt=True)

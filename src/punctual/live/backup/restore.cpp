@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <list>
 
 #include "punctual/core/membership.hpp"
@@ -14,6 +15,7 @@
 #include "punctual/live/gateway/restored_file.hpp"
 #include "punctual/live/provisioning/consult.hpp"
 #include "punctual/live/provisioning/founding.hpp"
+#include "punctual/live/provisioning/left_stores.hpp"
 #include "punctual/live/provisioning/lists_in_force.hpp"
 #include "punctual/live/provisioning/origin.hpp"
 #include "punctual/live/provisioning/original.hpp"
@@ -78,6 +80,12 @@ std::vector<std::string> unused_stores(const Manifest& manifest, const Directory
         fmt::join(unused, ", ")));
 }
 
+/// For the audit trail.
+std::string name_of_restore(const RestoreSettings& settings, const Manifest& manifest) {
+    return fmt::format("{}the backup of {}, restored", settings.is_drill ? "a drill with " : "",
+                       to_the_second(manifest.begun));
+}
+
 /// A state folder that has outlived its gateways knows more than the backup's.
 void add_stores(const RestoreSettings& settings, const Manifest& manifest, const StateFolder& state, Draft& draft) {
     const StateFolder saved{settings.backup / state_in_backup};
@@ -94,6 +102,15 @@ void add_stores(const RestoreSettings& settings, const Manifest& manifest, const
          {known_numbering(state).directory, load_plant(settings.plant_folder, started_overrides(state)).directory}) {
         for (const std::string& gateway : gateway_names(lists)) gateways.emplace(folded(gateway), gateway);
     }
+    const std::map<std::string, std::string> stores = saved_stores(manifest);
+    const auto has_its_store = [&](const auto& gateway) {
+        const Path folder = state.gateway(gateway.second);
+        return is_as_restored(folder) && is_absent_or_empty(folder / disk_folder) != stores.contains(gateway.first) &&
+               host::read_setup<RestoredFile>(folder / RestoredFile::name)
+                   .detail.starts_with(name_of_restore(settings, manifest));
+    };
+    // A complex's restore that was cut short may have finished this area.
+    if (std::ranges::all_of(gateways, has_its_store)) return;
     for (const auto& [key, gateway] : gateways) {
         const Path disk = state.gateway(gateway) / disk_folder;
         if (!is_absent_or_empty(disk)) {
@@ -103,7 +120,6 @@ void add_stores(const RestoreSettings& settings, const Manifest& manifest, const
                             disk.string()));
         }
     }
-    const std::map<std::string, std::string> stores = saved_stores(manifest);
     for (const auto& [key, gateway] : gateways) {
         const Path disk = state.gateway(gateway) / disk_folder;
         if (!exists(state.gateway(gateway))) draft.add(state.gateway(gateway));
@@ -247,10 +263,8 @@ Restored restore(const RestoreSettings& settings) {
     note_settings(state, settings.plant_folder, overrides, 0s);
     keep_revoked_copy(state);
     raise_boot_counts(state, plant.directory, net::utc_now() - manifest.begun);
-    const std::string what = fmt::format("{}the backup of {}, restored", settings.is_drill ? "a drill with " : "",
-                                         to_the_second(manifest.begun));
     for (const auto& [gateway, endpoint] : client::read_addresses(state.root / client::addresses_file).gateways) {
-        vouch_for(state, gateway, what);
+        vouch_for(state, gateway, name_of_restore(settings, manifest));
         restored.is_on_one_machine &= endpoint.host == net::loopback;
     }
     mark_finished(state.root);

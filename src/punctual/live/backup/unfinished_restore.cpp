@@ -43,6 +43,7 @@ void mark_unfinished(const Path& folder, const Path& part, Draft& draft) {
 }
 
 void mark_finished(const Path& folder) {
+    if (!exists(restore_mark(folder))) return;
     // In one step, so that no part stays marked alone.
     const Path done = folder / "restore.finished";
     fs::remove_all(done);

@@ -31,12 +31,6 @@ std::string boot_counter_in(const Path& folder) {
     return bytes;
 }
 
-/// A gateway removes that file, and makes the mark its own, once it has met its peers.
-bool is_as_restored(const Path& folder) {
-    return exists(folder / RestoredFile::name) && read_folder_mark(folder, true).folder == wire::Folder::copied &&
-           !gateway_runs(folder);
-}
-
 fs::file_time_type last_written(const Path& disk) {
     auto last = fs::file_time_type::min();
     std::error_code gone;
@@ -48,6 +42,12 @@ fs::file_time_type last_written(const Path& disk) {
 }
 
 }  // namespace
+
+bool is_as_restored(const Path& folder) {
+    // A gateway removes that file, and makes the mark its own, once it has met its peers.
+    return exists(folder / RestoredFile::name) && read_folder_mark(folder, true).folder == wire::Folder::copied &&
+           !gateway_runs(folder);
+}
 
 void note_stores_left(const StateFolder& state, const std::set<std::string>& gateways) try {
     for (const std::string& gateway : gateways) {
@@ -76,12 +76,12 @@ void set_left_stores_aside(const StateFolder& state, const Directory& lists, con
     });
     if (left.empty() || left.size() + 1 < listed.size()) return;
     const auto has_store = [&](const std::string& gateway) { return exists(state.gateway(gateway) / disk_folder); };
-    // The silent one has moved with the others, unless they had gone before it.
+    // The silent one has moved with the others, unless they had gone before it. If a backup lacked one of their
+    // stores, the silent one's may have the only copies of some rows.
     const bool has_moved = std::ranges::all_of(left, has_store);
     for (const std::string& gateway : listed) {
         const Path folder = state.gateway(gateway);
-        const bool is_left =
-            left.contains(gateway) || is_as_restored(folder) || (has_moved && may_have_left_store(state, gateway));
+        const bool is_left = left.contains(gateway) || (has_moved && may_have_left_store(state, gateway));
         if (!is_left || !has_store(gateway)) continue;
         const Path aside = state.root / "removed" / fmt::format("{}.disk.{}", gateway, to_the_second(net::utc_now()));
         net::make_private_folder(aside.parent_path());

@@ -9,6 +9,8 @@
 // pass neither for its present one, nor on to its next machine.
 namespace punctual::live {
 
+/// Whether no gateway has run from that gateway's folder since a restore.
+bool is_as_restored(const Path& folder);
 /// Call it for gateways that have answered, and for those whose folders are handed out to be copied. Any that runs from
 /// the state folder is left out.
 void note_stores_left(const StateFolder& state, const std::set<std::string>& gateways);
