@@ -24,3 +24,4 @@ What it misses in the 2 s before a mark is lost if it ends then. That is a known
 
 **Old checkpoints.** An observer that has ended never saves again, so its checkpoint comes with every link, long after its misses have left the window. Across a restart of the sensor, serials don't say how old it is, and in a test the misses came back.
 A running controller now ages such a checkpoint by all that it has counted since it started. One that starts within 2,000 readings of the sensor's restart may still be charged them, as a controller is after a long absence.
+That was not enough, since serials also pass into a new block in plain running. So a gateway [gives a checkpoint out only for 2,000 periods](bugs/old-misses-of-an-observer-came-back.md).

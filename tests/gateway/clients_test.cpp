@@ -246,14 +246,15 @@ TEST(Checkpoints, OfObserversTakeBoundedRoom) {
     CheckpointShelf shelf;
     const auto count = [&] {
         std::size_t checkpoints = 0;
-        for (const wire::Checkpoints& list : shelf.all()) checkpoints += list.checkpoints.size();
+        for (const wire::Checkpoints& list : shelf.all({})) checkpoints += list.checkpoints.size();
         return checkpoints;
     };
-    for (std::uint64_t observer = 0; observer < 20; ++observer) shelf.keep(observer / 2, {sensor, observer, {1}});
+    for (std::uint64_t observer = 0; observer < 20; ++observer)
+        shelf.keep(observer / 2, {sensor, observer, {1}}, never);
     EXPECT_EQ(count(), 4);
-    EXPECT_EQ(shelf.all().at(0).checkpoints.back().next_serial, 19);
+    EXPECT_EQ(shelf.all({}).at(0).checkpoints.back().next_serial, 19);
     const std::vector<std::uint8_t> largest(wire::max_checkpoint_bytes);
-    for (std::uint16_t flow = 1; flow < 2000; ++flow) shelf.keep(1, {FlowId{flow}, 1, largest});
+    for (std::uint16_t flow = 1; flow < 2000; ++flow) shelf.keep(1, {FlowId{flow}, 1, largest}, never);
     EXPECT_EQ(count(), 4 + (std::size_t{16} << 20) / largest.size());
 }
 

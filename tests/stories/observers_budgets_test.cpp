@@ -25,7 +25,7 @@ protected:
         builder.add_flow(device, {.period = 50ms, .deadline = 500ms, .q = 0.95});
         simulation.emplace(
             builder.plant,
-            Scenario{.duration = 200s, .seed = first_seed(), .events = {{30s, 3s, event::Obstruct{{device}, 120}}}});
+            Scenario{.duration = 900s, .seed = first_seed(), .events = {{30s, 3s, event::Obstruct{{device}, 120}}}});
         simulation->controller().power_off();
         run_until(15s);
         observer = &join(ControllerRole::observer, "bridge");
@@ -92,6 +92,14 @@ TEST_F(ObserversBudget, IsNotSpentByThePauseOfAnotherThatRunsBesideIt) {
     ASSERT_LT(left_at(55s, other), left);
     simulation->network().reset_links(observer->port());
     EXPECT_GE(left_at(60s, *observer), left - 10);
+}
+
+// Serials that pass into a new block look like those of a sensor that has just restarted.
+TEST_F(ObserversBudget, IsNotSpentByMissesOfLongAgo) {
+    restart_at(40s);
+    restart_at(serial_block * 50ms + 20s);
+    simulation->run_for(10s);
+    EXPECT_GT(observer->controller().status(sensor).budget_left, budget - 3);
 }
 
 TEST_F(ObserversBudget, KnownIssueIsRefilledByARestartBeforeItsMark) {

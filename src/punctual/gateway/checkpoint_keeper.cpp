@@ -64,7 +64,7 @@ void CheckpointKeeper::on_hello(Instant now, const Clients::Client& client) {
     std::vector<CheckpointFeed::List> all;
     // These may be the older, so they come first, and the count in a controller's checkpoint ages them.
     if (const auto shelf = shelves_.find(client.peer.name); shelf != shelves_.end() && observes(client)) {
-        for (const wire::Checkpoints& list : shelf->second.all()) all.push_back(CheckpointList::of(list));
+        for (const wire::Checkpoints& list : shelf->second.all(now)) all.push_back(CheckpointList::of(list));
     }
     for (auto& list : store_.kept().all()) all.push_back(CheckpointList::of({std::move(list)}));
     // A valve that was never admitted has no checkpoint, yet refuses any serial below those that it has had.
@@ -100,17 +100,20 @@ void CheckpointKeeper::on_request(Instant now, Clients::Client& client, const wi
 }
 
 void CheckpointKeeper::on_request(Instant now, Clients::Client& client, const wire::Checkpoints& news) {
-    if (observes(client)) return shelve(client.peer.name, client.hello.value().controller, news);
+    if (observes(client)) return shelve(now, client.peer.name, client.hello.value().controller, news);
     for (const wire::Checkpoint& checkpoint : news.checkpoints) {
         if (gateway_.directory.find(checkpoint.flow) != nullptr) store_.keep(checkpoint);
     }
     pass_on(now, news, client.link);
 }
 
-void CheckpointKeeper::shelve(const std::string& credential, std::uint64_t observer, const wire::Checkpoints& news) {
+void CheckpointKeeper::shelve(Instant now, const std::string& credential, std::uint64_t observer,
+                              const wire::Checkpoints& news) {
     for (const wire::Checkpoint& checkpoint : news.checkpoints) {
         const FlowSpec* flow = gateway_.directory.find(checkpoint.flow);
-        if (flow != nullptr && flow->direction == Direction::up) shelves_[credential].keep(observer, checkpoint);
+        if (flow == nullptr || flow->direction != Direction::up) continue;
+        // By then its misses have left the window, which serials alone can't show for good.
+        shelves_[credential].keep(observer, checkpoint, now + window_messages * flow->period);
     }
 }
 

@@ -73,7 +73,7 @@ private:
     }
     /// Lets the gateway vote on valves' owners, and takes those votes to the disk.
     void advance_owners(Instant now);
-    void shelve(const std::string& credential, std::uint64_t observer, const wire::Checkpoints& news);
+    void shelve(Instant now, const std::string& credential, std::uint64_t observer, const wire::Checkpoints& news);
     /// Null unless the client has a place.
     CheckpointFeed* feed_of(const Clients::Client& client);
     /// Gives the news to every client but the one that it came from.

@@ -13,7 +13,7 @@ constexpr std::size_t shelved_in_a_list = 128;
 
 }  // namespace
 
-void CheckpointShelf::keep(std::uint64_t observer, const wire::Checkpoint& checkpoint) {
+void CheckpointShelf::keep(std::uint64_t observer, const wire::Checkpoint& checkpoint, Instant until) {
     std::vector<Kept>& kept = kept_[checkpoint.flow];
     auto replaced = std::ranges::find(kept, observer, &Kept::observer);
     if (replaced == kept.end() && kept.size() == observers_of_a_flow) replaced = kept.begin();
@@ -22,13 +22,14 @@ void CheckpointShelf::keep(std::uint64_t observer, const wire::Checkpoint& check
     if (checkpoint.state.size() > wire::max_checkpoint_bytes || bytes > shelf_bytes) return;
     bytes_ = bytes;
     if (replaced != kept.end()) kept.erase(replaced);
-    kept.push_back({observer, checkpoint});
+    kept.push_back({observer, checkpoint, until});
 }
 
-std::vector<wire::Checkpoints> CheckpointShelf::all() const {
+std::vector<wire::Checkpoints> CheckpointShelf::all(Instant now) const {
     std::vector<wire::Checkpoints> lists;
     for (const auto& [flow, kept] : kept_) {
         for (const Kept& each : kept) {
+            if (now >= each.until) continue;
             if (lists.empty() || lists.back().checkpoints.size() == shelved_in_a_list) lists.emplace_back();
             lists.back().checkpoints.push_back(each.checkpoint);
         }

@@ -12,14 +12,15 @@ namespace punctual {
 class CheckpointShelf {
 public:
     /// Replaces that observer's last for the flow. A full shelf takes nothing more.
-    void keep(std::uint64_t observer, const wire::Checkpoint& checkpoint);
-    /// In lists that each fit a message.
-    [[nodiscard]] std::vector<wire::Checkpoints> all() const;
+    void keep(std::uint64_t observer, const wire::Checkpoint& checkpoint, Instant until);
+    /// Those that still count, in lists that each fit a message.
+    [[nodiscard]] std::vector<wire::Checkpoints> all(Instant now) const;
 
 private:
     struct Kept {
         std::uint64_t observer = 0;
         wire::Checkpoint checkpoint;
+        Instant until;
     };
 
     std::map<FlowId, std::vector<Kept>> kept_;  ///< Oldest first.
