@@ -56,6 +56,28 @@ TEST_F(StarvedValves, SeveralShareADozenCommandsASecondAndLeaveTheRelaysTimeToLi
         EXPECT_THAT(arrived(valve, 40s, 100s), testing::AllOf(testing::Gt(0.1), testing::Lt(0.3)));
 }
 
+TEST_F(StarvedValves, LesserOnesLeaveOneOfPriority0ItsTurnsToBorrow) {
+    const FlowId vital = valve_among_sensors(250ms, 250ms, never_admitted);
+    for (int place = 1; place <= 6; ++place) {
+        flow(3, 0.02 * place,
+             {.direction = Direction::down, .period = 100ms, .deadline = 250ms, .q = never_admitted, .priority = 3});
+    }
+    begin(63s);
+    end();
+    EXPECT_GT(arrived(vital, 40s, 60s), 0.8);
+}
+
+// Two misses last 200 ms, which is less than a command may take. A trial's air would only be taken from the others.
+TEST_F(StarvedValves, OneWhoseBudgetCannotOutlastItsDeadlineGetsNoTrialsForLackOfAnswers) {
+    const FlowId valve = valve_among_sensors(100ms, 70ms, 0.999);
+    happens(30s, 40s, event::Open{{number(valve)}});
+    happens(29s, 5s, event::Pause{{device_of(valve)}});
+    begin(73s);
+    end();
+    // Some plans leave it a clear window. Trials that come and go would bring about half of its commands.
+    EXPECT_THAT(arrived(valve, 50s, 70s), testing::AnyOf(testing::Lt(0.1), testing::Gt(0.9)));
+}
+
 // The sensors have no time to lend, so only a trial's air can bring the valve's first answer.
 TEST_F(StarvedValves, OneThatCouldNotBeReachedAsItWasOpenedGetsItsTrial) {
     const FlowId valve = valve_among_sensors(40ms, 70ms);

@@ -10,6 +10,7 @@
 #include "punctual/swarm/recovery_checker.hpp"
 #include "punctual/swarm/shared_budget.hpp"
 #include "punctual/swarm/state_checker.hpp"
+#include "punctual/swarm/tight_stores.hpp"
 
 namespace punctual::swarm {
 namespace {
@@ -442,6 +443,9 @@ TEST(Trials, RepeatAndCoverEveryFaultAndPayloadSize) {
         for (const Event& event : trial.scenario.events) events.insert(event.what.index());
         for (const Mishap& mishap : trial.mishaps) mishaps.insert(mishap.kind);
         for (const FlowEntry& flow : trial.plant.directory.flows) sizes.insert(flow.spec.payload_bytes);
+    }
+    for (std::uint64_t seed = first_seed_with_tight_stores; seed < first_seed_with_tight_stores + 20; ++seed) {
+        for (const Mishap& mishap : draw_trial(seed).mishaps) mishaps.insert(mishap.kind);
     }
     EXPECT_EQ(events.size(), std::variant_size_v<decltype(Event::what)>);
     EXPECT_EQ(mishaps.size(), number(Mishap::Kind::count));

@@ -13,6 +13,8 @@ constexpr Duration least_lull = 2s;
 constexpr Duration most_lull = 900s;
 // A slow flow's warnings of a weak link come and go, with its few tries. It is to be back within 30 s of a repair.
 constexpr Duration longest_wait_for_a_link = 16s;
+// Likewise.
+constexpr Duration longest_rest_without_answers = 20s;
 
 }  // namespace
 
@@ -34,7 +36,9 @@ void Trial::on_unanswered(Instant now, const Ledger& ledger) {
     const Instant served_from = running() ? turn_.served_from : now;
     stop(now);
     run(now);
-    turn_.served_from = now >= served_from + timing::time_to_serve_slow ? now + ledger.trial() : served_from;
+    // The longer it has gone without answers, the less of the others' air it takes.
+    const Duration rest = std::max(ledger.trial(), std::min(lost_, longest_rest_without_answers));
+    turn_.served_from = now >= served_from + timing::time_to_serve_slow ? now + rest : served_from;
 }
 
 void Trial::on_time(double q, const Ledger& ledger) {

@@ -262,8 +262,12 @@ bool Downward::has_turn_to_borrow(Instant now, LinkState& link, Queued& item) {
     const auto is_clear = [&](const auto& window) { return Slot{.body_bytes = window.clear_bytes}.holds(item.bits); };
     if (std::ranges::any_of(link.windows, is_clear)) return false;
     if (!item.has_turn_to_borrow) {
-        link.borrowers.add(now, 1);
-        item.has_turn_to_borrow = random_.uniform() * link.borrowers.at(now) < most_borrowers_per_ms;
+        // A gateway has put a marked valve's commands one priority down.
+        const bool is_vital = item.message.priority <= 1;
+        FadingRate& equals = is_vital ? link.vital_borrowers : link.borrowers;
+        equals.add(now, 1);
+        const double left = most_borrowers_per_ms - (is_vital ? 0 : link.vital_borrowers.at(now));
+        item.has_turn_to_borrow = random_.uniform() * equals.at(now) < left;
     }
     return *item.has_turn_to_borrow;
 }

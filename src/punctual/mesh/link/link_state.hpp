@@ -79,6 +79,7 @@ public:
     bool needs_clock = true;              ///< One that carries only parcels does not.
     Instant busy_until = Instant::min();  ///< The neighbour is passing on the commands that it was last sent.
     FadingRate borrowers{2s};             ///< The commands that no bound fits and no clear window holds.
+    FadingRate vital_borrowers{2s};       ///< Those of valves of priority 0 are counted here, and go first.
     DelayMeter meter;                     ///< Of commands, from when they came to the sender.
     /// The same from their first try, if each retry had taken the next window, as it does for one that can't wait.
     DelayMeter hurried;
