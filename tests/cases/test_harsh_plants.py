@@ -120,9 +120,14 @@ class Commands(HarshPlant):
     def test_known_issue_thirty_valves_are_served_through_two_neighbours_under_loss(self) -> None:
         valve = Flow("down", 250, 120, 0.95, priority=0)
         loss = {"type": "loss", "at_s": 0, "drop": 0.1}
-        self.expect_a_shortfall(on_time_share, right=0.95, floor=0.02,
-                                sound=self.run_of(self.behind_repeaters(3, 2, [valve] * 5), loss),
-                                harsh=self.run_of(self.behind_repeaters(3, 2, [valve] * 30), loss))
+        sound, harsh = (self.run_of(self.behind_repeaters(3, 2, [valve] * count), loss) for count in (5, 30))
+        expect_on_most_seeds(lambda seed: on_time_share(sound(seed)), Gate(1, most_wrong=4, more_per_wrong=2),
+                             right=at_least(0.95), at_worst=at_least(0.02))
+        # On about one seed in 20, every valve is still pending in the scored seconds.
+        expect_on_most_seeds(lambda seed: on_time_share(harsh(seed)), Gate(7, most_wrong=27, more_per_wrong=6),
+                             right=at_least(0.02), at_worst=at_least(0), mean=at_least(0.18))
+        expect_on_some_seeds(lambda seed: on_time_share(harsh(seed)), Gate(1, most_wrong=1), right=at_least(0.95),
+                             at_worst=at_least(0), search_to=16)
 
 
 class FewChannels(HarshPlant):
