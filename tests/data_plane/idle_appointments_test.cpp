@@ -31,6 +31,12 @@ TEST_F(Lending, ToALesserValveNeedsMoreTimeInHand) {
     EXPECT_TRUE(idle_.lend(now_, 3));
 }
 
+TEST_F(Lending, ToALesserValveEndsForACommandWithNoTimeInHand) {
+    idle_.on_promised_command(now_, {.priority = 0, .q_class = 2}, 0);
+    EXPECT_FALSE(idle_.lend(now_, 3));
+    EXPECT_TRUE(idle_.lend(now_, 1));
+}
+
 TEST_F(Lending, EndsInAnAlarmHoweverLongTheDeadlines) {
     EXPECT_TRUE(lends_after(30ms, 0.95, 100));
     EXPECT_FALSE(lends_after(2ms, 0.95, 100));

@@ -5,6 +5,7 @@
 
 #include "punctual/core/random.hpp"
 #include "punctual/mesh/device.hpp"
+#include "punctual/mesh/plan/timing.hpp"
 #include "punctual/mesh/root.hpp"
 
 // What the mesh's tests put around it: a flash, and listeners that write everything down.

@@ -45,7 +45,12 @@ class Subscriptions(ServerTest):
         self.run_plant()
         server = self.serve()
         links: list[socket.socket] = []
-        self.addCleanup(lambda: [link.close() for link in links])
+
+        def hang_up() -> None:
+            for link in links:
+                link.close()
+
+        self.addCleanup(hang_up)
         # Callers come all through the stop, and stay.
         with suppress(ConnectionError):
             for count in range(900):

@@ -235,13 +235,15 @@ Heading Downward::heading(Instant now, const Queued& item, Instant from) const {
             .has_hope = goes_by_bound(message) && left >= scaled(way->hops * hop, usual_slots_for_a_hop)};
 }
 
-Few<Slot, most_radios> Downward::choose(Instant now, RadiosFree free, const IdleAppointments& idle) {
+Few<Slot, most_radios> Downward::choose(Instant now, RadiosFree free, IdleAppointments& idle) {
     const Instant from = std::ranges::min(free);
     if (from == never) return {};
     boost::container::small_vector<WaitingCommand, 16> commands;
     for (Queued& item : queue_.items()) {
         if (!item.waits(Direction::down)) continue;
         const Heading to = heading(now, item, from);
+        if (to.fits() && !item.has_fitted())
+            idle.on_promised_command(now, item.message, (to.latest - now) / clock_.timing.cycle());
         if (to.fits()) item.fitted = to.link->plan.neighbour;
         if (!to.fits() && !item.message.is_spare()) queue_.count_unfit(item);
         if (to.link == nullptr) continue;

@@ -31,7 +31,7 @@ public:
     [[nodiscard]] bool has_route(FlowId flow) const { return find(flow) != nullptr; }
 
     /// At most one slot for each radio and each link.
-    Few<Slot, most_radios> choose(Instant now, RadiosFree free, const IdleAppointments& idle);
+    Few<Slot, most_radios> choose(Instant now, RadiosFree free, IdleAppointments& idle);
     /// The last first bit with which the bound of every waiting command still fits, or `never`.
     [[nodiscard]] Instant latest_start(Instant now) const;
     void pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& parcels, const HopWatch& watch);

@@ -21,11 +21,17 @@ public:
 
     /// The reading would still be on time if it lost `spare_cycles`, and no more.
     void on_promised_reading(Instant now, double q, std::uint8_t priority, std::int64_t spare_cycles) {
-        const double miss = std::pow(chance_of_a_setback, std::max<std::int64_t>(spare_cycles, 0) + 1);
         readings_.add(now, 1);
-        const double needed = miss / (1 - std::min(q, q_classes.back()));
+        const double needed = needed_for(q, spare_cycles);
         for (std::size_t borrower = 0; borrower < needed_on_time_.size(); ++borrower)
             needed_on_time_[borrower].add(now, needed * (borrower > priority ? margin_over_a_lesser_valve : 1));
+    }
+
+    /// A relay is deaf while it passes a borrower on, so lesser valves yield to commands with little time in hand.
+    void on_promised_command(Instant now, const Message& command, std::int64_t spare_cycles) {
+        // A gateway has put a marked valve's commands one priority down.
+        for (std::size_t borrower = command.priority + 2U; borrower < needed_on_time_.size(); ++borrower)
+            needed_on_time_[borrower].add(now, needed_for(q_classes.at(command.q_class), spare_cycles));
     }
 
     [[nodiscard]] bool lend(Instant now, std::uint8_t priority) const {
@@ -34,6 +40,11 @@ public:
     }
 
 private:
+    static double needed_for(double q, std::int64_t spare_cycles) {
+        const double miss = std::pow(chance_of_a_setback, std::max<std::int64_t>(spare_cycles, 0) + 1);
+        return miss / (1 - std::min(q, q_classes.back()));
+    }
+
     /// That a reading loses a cycle while time is lent, with a margin for its bound.
     static constexpr double chance_of_a_setback = 0.25;
     /// With none, six marked valves of priority 3 got sensors of priority 1 marked, whose bounds barely fitted.
