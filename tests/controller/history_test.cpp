@@ -422,6 +422,30 @@ TEST_F(HistoryTest, TheMarkOfAKeeperWithoutValvesDoesNotStandAgainstTheControlle
               number(FlowState::admitted));
 }
 
+TEST_F(HistoryTest, NorDoesThePendingOfAKeeperWithoutValvesThatOpensTheFlowAgain) {
+    Seat& bystander = add({level}, {.name = "B", .time_of_day = UtcTime{1000h}});
+    seat.controller.open(level);
+    admit(seat, valve);
+    repeat(41, 1s, [&](int second) {
+        command(seat);
+        second % 4 == 0 ? sample(level) : prove(level);
+    });
+    prove(level);
+    bystander.controller.close(level);
+    run_for(100ms);
+    // Without answers the bystander can't admit the flow again.
+    bystander.deaf_to = {LinkId{0}, LinkId{1}, LinkId{2}};
+    bystander.controller.open(level);
+    repeat(4, 200ms, [&](int) {
+        command(seat);
+        prove(level);
+    });
+    ASSERT_EQ(bystander.state(level), FlowState::pending);
+    ASSERT_EQ(seat.state(level), FlowState::admitted);
+    EXPECT_EQ(ask({.flow = level, .kind = RowKind::status, .to = UtcTime{now.time_since_epoch()}}).rows.back().code,
+              number(FlowState::admitted));
+}
+
 TEST(Admissions, AMarkOverrulesTheGatewayOnlyWhileEveryReaderSeesIt) {
     control::Admissions admissions;
     admissions.add({.kind = RowKind::status, .at = UtcTime{10s}, .code = number(FlowState::degraded)});

@@ -95,7 +95,8 @@ void LastWords::review(Instant now, bool is_keeper, const NoteWriter& notes, con
         const bool left = word.row.state == number(FlowState::closed) || !keepers_.contains(word.writer);
         const bool is_superseded = left || (!word.in_charge && in_charge.contains(flow));
         const bool is_bystanders = !left && !valves.empty() && !keepers_.at(word.writer).has_valves;
-        if (!is_superseded && !(is_bystanders && is_mark(word.row.state))) return false;
+        const bool promises_nothing = is_mark(word.row.state) || word.row.state == number(FlowState::pending);
+        if (!is_superseded && !(is_bystanders && promises_nothing)) return false;
         const std::optional<FlowStatus> own = status_of(flow);
         if (!own || own->state == FlowState::pending || own->cause == Cause::other_controller) return false;
         if (!is_superseded && own->state != FlowState::admitted) return false;
