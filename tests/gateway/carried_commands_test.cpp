@@ -104,6 +104,34 @@ TEST_F(CarriedCommand, ThatABlackoutTakesIsWarnedOfThoughItsControllerWasOncePau
     EXPECT_TRUE(warns(1));
 }
 
+TEST_F(CarriedCommand, IsNotDoubtedForGatewaysThatFailedLongBeforeItsController) {
+    for (const std::size_t gateway : {1, 2}) cluster.power_off(gateway);
+    cluster.run_for(8s);
+    sent_at = cluster.utc();
+    crash_with({1, 2});
+    EXPECT_FALSE(warns(0));
+    EXPECT_FALSE(warns(1));
+}
+
+TEST_F(CarriedCommand, KnownIssueIsDoubtedIfItsControllerLeftWhileTwoGatewaysWereOff) {
+    for (const std::size_t gateway : {1, 2}) cluster.power_off(gateway);
+    cluster.run_for(8s);
+    cluster.send(0, wire::Interests{{{valve, wire::Stance::none, 1}}});
+    cluster.run_for(2 * beat_period);
+    cut_the_client_off();
+    cluster.run_for(8s);
+    crash_with({1, 2});
+    expect_known_issue(warns(1), {.right = false, .at_worst = true});
+}
+
+TEST_F(CarriedCommand, IsWarnedOfIfTheLastGatewayFailsWithItsControllerLongAfterTheOthers) {
+    for (const std::size_t gateway : {1, 2}) cluster.power_off(gateway);
+    cluster.run_for(8s);
+    sent_at = cluster.utc();
+    crash_with({0, 1, 2});
+    EXPECT_TRUE(warns(1));
+}
+
 TEST_F(CarriedCommand, IsWarnedOfIfItsGatewayIsCutOffWithItsController) {
     cluster.partition({0, cluster.client()});
     cluster.send(0, wire::Command{valve, 8, {1, 2, 3, 4, 5}, cluster[0].now() + 60ms, true});
