@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "modbus_plant.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::bridge {
 namespace {
@@ -68,6 +69,16 @@ TEST_F(QueuedWrites, OneThatHasNoTimeLeftOnceItsValveIsTakenIsRefusedAndTheNextG
     EXPECT_FALSE(queue.send());
     EXPECT_THAT(ends, ElementsAre(Dispatch::late, Dispatch::sent));
     EXPECT_THAT(plant.commands, ElementsAre("2"));
+}
+
+// The wire takes a quarter of D each way.
+TEST_F(QueuedWrites, KnownIssueTheWriteThatTakesAFarValveIsRefused) {
+    plant.least_delay = 250ms;
+    write(control_valve, {1});
+    EXPECT_TRUE(queue.send());
+    plant.time += 250ms;
+    EXPECT_FALSE(queue.send());
+    expect_known_issue(ends, {.right = ElementsAre(Dispatch::sent), .at_worst = ElementsAre(Dispatch::late)});
 }
 
 TEST_F(QueuedWrites, OneThatWaitsThroughAChangeOfItsRowIsRefused) {
