@@ -217,6 +217,10 @@ TEST(RepeatedPosition, KnownIssueATakeoverUnderAShortWatchdogRepeatsACommandThat
     expect_known_issue(repeats(500ms, 250ms, 700ms) ? 1 : 0, {.right = testing::Eq(0), .at_worst = testing::Eq(1)});
 }
 
+TEST(RepeatedPosition, KnownIssueATakeoverLateInALongWatchdogRepeatsNothing) {
+    expect_known_issue(repeats(3500ms, 100ms, 5s) ? 1 : 0, {.right = testing::Eq(1), .at_worst = testing::Eq(0)});
+}
+
 TEST(RegisterBank, ShowsWhereAValveStandsWhateverItsSubstitute) {
     using testing::ElementsAre;
     OneValve port;
