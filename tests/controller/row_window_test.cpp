@@ -9,7 +9,8 @@ TEST(RowWindow, GivesASilenceOnceThoughTwoGatewaysWroteItWithOneSerial) {
     const HistoryScan scan{.kind = RowKind::status};
     const Directory lists;
     const NumberSet valves;
-    RowWindow window(scan, lists, valves);
+    GivenCommands given_commands;
+    RowWindow window(scan, lists, valves, given_commands);
     const auto add = [&](FlowState state, Duration at, Duration uncertainty) {
         window.add({.kind = RowKind::status,
                     .serial = static_cast<Serial>(at.count()),
@@ -33,7 +34,8 @@ TEST(RowWindow, GivesACommandWhoseReceiptsHaveTwoDoubtfulDatesFarApart) {
     const Directory lists;
     NumberSet valves;
     valves.add(0);
-    RowWindow window(scan, lists, valves);
+    GivenCommands given_commands;
+    RowWindow window(scan, lists, valves, given_commands);
     const auto receipt = [](Duration at, const std::string& shifts) {
         return HistoryRow{.serial = 7, .at = UtcTime(at), .code = wire::after_clock_step, .text = shifts};
     };
@@ -53,7 +55,8 @@ TEST(RowWindow, GivesACommandWhoseReceiptGivesWayToItThoughItIsNearTheGatewaysRo
     const Directory lists;
     NumberSet valves;
     valves.add(0);
-    RowWindow window(scan, lists, valves);
+    GivenCommands given_commands;
+    RowWindow window(scan, lists, valves, given_commands);
     using enum RowWindow::Standing;
     window.add({.serial = 7, .at = UtcTime(100s), .uncertainty = 7s}, due);
     window.add({.kind = RowKind::carried, .serial = 7, .at = UtcTime(103s)}, due);
@@ -65,12 +68,68 @@ TEST(RowWindow, GivesACommandWhoseReceiptGivesWayToItThoughItIsNearTheGatewaysRo
     EXPECT_EQ(page.rows[0].at, UtcTime(106s));
 }
 
+/// The rows of one serial, whose writers' clocks were far apart.
+class DistantRowsOfACommand : public testing::Test {
+protected:
+    DistantRowsOfACommand() { valves.add(0); }
+
+    void add(RowKind kind, Duration at, std::uint8_t value = 1) {
+        window.add({.kind = kind, .serial = 7, .at = UtcTime(at), .payload = Payload(4, value)},
+                   RowWindow::Standing::due);
+    }
+    std::size_t given_until(Duration until) {
+        window.take(UtcTime(until), UtcTime::max(), page);
+        return page.rows.size();
+    }
+
+    HistoryScan scan;
+    Directory lists;
+    NumberSet valves;
+    GivenCommands given_commands;
+    RowWindow window{scan, lists, valves, given_commands};
+    HistoryPage page;
+};
+
+TEST_F(DistantRowsOfACommand, AreGivenOnceIfBothAreInHand) {
+    add(RowKind::carried, 100s);
+    add(RowKind::command, 1300s);
+    EXPECT_EQ(given_until(200s), 0U);
+    ASSERT_EQ(given_until(1400s), 1U);
+    EXPECT_EQ(page.rows[0].at, UtcTime(1300s));
+}
+
+TEST_F(DistantRowsOfACommand, AreGivenOnceIfTheIssuersIsFetchedLater) {
+    add(RowKind::carried, 100s);
+    EXPECT_EQ(given_until(200s), 1U);
+    add(RowKind::command, 1300s);
+    EXPECT_EQ(given_until(1400s), 1U);
+}
+
+TEST_F(DistantRowsOfACommand, AreGivenOnceIfTheGatewaysIsFetchedLater) {
+    add(RowKind::command, 100s);
+    EXPECT_EQ(given_until(200s), 1U);
+    add(RowKind::carried, 1300s);
+    EXPECT_EQ(given_until(1400s), 1U);
+}
+
+TEST_F(DistantRowsOfACommand, HideNoOtherCommandWithTheirSerial) {
+    add(RowKind::carried, 100s);
+    EXPECT_EQ(given_until(200s), 1U);
+    add(RowKind::command, 700s, 2);
+    EXPECT_EQ(given_until(800s), 2U);
+    add(RowKind::command, 1300s);
+    EXPECT_EQ(given_until(1400s), 2U);
+    add(RowKind::command, 1900s);
+    EXPECT_EQ(given_until(2000s), 3U);
+}
+
 TEST(RowWindow, GivesTheSameOneOfTwoSilencesWhicheverComesFirst) {
     const HistoryScan scan{.kind = RowKind::status};
     const Directory lists;
     const NumberSet valves;
     for (const std::string_view order : {"ab", "ba"}) {
-        RowWindow window(scan, lists, valves);
+        GivenCommands given_commands;
+        RowWindow window(scan, lists, valves, given_commands);
         wire::HistoryRows merged;
         for (const char name : order) {
             const HistoryRow row{
@@ -89,7 +148,8 @@ TEST(RowWindow, NamesEveryFlowThatLacksRows) {
     const HistoryScan scan;
     const Directory lists{.flows = {{"PV-1", "", {FlowId{1}}}, {"PV-2", "", {FlowId{2}}}}};
     const NumberSet valves;
-    RowWindow window(scan, lists, valves);
+    GivenCommands given_commands;
+    RowWindow window(scan, lists, valves, given_commands);
     const wire::TimeSpan span{UtcTime(10s), UtcTime(12s)};
     window.add(wire::dropped_row(FlowId{1}, RowKind::fail_safe, span), RowWindow::Standing::due);
     window.add(wire::dropped_row(FlowId{2}, RowKind::command, span), RowWindow::Standing::due);

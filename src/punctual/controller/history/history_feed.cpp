@@ -30,9 +30,8 @@ wire::TimeSpan times_of(const std::vector<HistoryRow>& rows) {
 
 HistoryFeed::HistoryFeed(GatewayLinks& gateways, const Directory& directory, std::uint64_t& last_scan_id,
                          HistoryScan scan, std::function<void(HistoryPage)> take)
-    : scan_(within_range(std::move(scan))),
-      take_(std::move(take)),
-      lent_{gateways, directory, scan_, valves_, last_scan_id} {
+    : scan_(within_range(std::move(scan))), take_(std::move(take)), lent_{gateways, directory,       scan_,
+                                                                          valves_,  given_commands_, last_scan_id} {
     follow_lists();
     start_from(scan_.after.value_or(HistoryCursor{}));
     given_ahead_ = resumed_.commands_ahead;
@@ -47,7 +46,7 @@ void HistoryFeed::start_from(HistoryCursor cursor) {
     resumed_ = std::move(cursor);
     last_page_until_ = until_ = wire::within_range(resumed_.until);
     fetch_ = std::make_unique<BatchScan>(lent_.gateways, lent_.directory, first_request(++lent_.last_scan_id));
-    window_ = std::make_unique<RowWindow>(scan_, lent_.directory, valves_);
+    window_ = std::make_unique<RowWindow>(scan_, lent_.directory, valves_, given_commands_);
     ahead_ = resumed_.ahead;
     unbegun_ = {};
     misdated_.clear();

@@ -65,6 +65,7 @@ private:
     HistoryScan scan_;
     std::function<void(HistoryPage)> take_;
     NumberSet valves_;
+    GivenCommands given_commands_;
     std::uint64_t lists_version_ = 0;
     bool must_start_anew_ = false;
     ScanParts lent_;

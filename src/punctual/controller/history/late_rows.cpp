@@ -32,7 +32,7 @@ void LateRows::start_next_rows() {
         for (const wire::TimeSpan& date : dates)
             spans.push_back({date.from - RowWindow::look_back, date.to + RowWindow::reach});
     }
-    window_.emplace(lent_.scan, lent_.directory, lent_.valves);
+    window_.emplace(lent_.scan, lent_.directory, lent_.valves, lent_.given_commands);
     using enum RowWindow::Standing;
     fetch_.emplace(lent_, request_, std::move(spans), [this](const BatchId& batch, HistoryRow row) {
         const RowWindow::Standing standing = cursor_.has_passed(batch, row.at) ? given : other;

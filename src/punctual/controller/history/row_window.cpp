@@ -189,13 +189,16 @@ void RowWindow::give_command(const Place& place, UtcTime settled) {
         group_is_given |= standing == Standing::given;
         row_is_given |= standing == Standing::given && wire::is_copy(row, other);
     }
+    using enum GivenCommands::Source;
+    const bool has_own_row = std::ranges::count(merged[row.serial], RowKind::command, &HistoryRow::kind) > 0;
     const std::vector<HistoryRow> commands =
         commands_among(std::move(merged[row.serial]), scan_.from, scan_.to, settled);
     if (commands.empty()) return;
-    if (!group_is_given) commands_.emplace(commands.front().at, commands.front());
+    const HistoryRow& first = commands.front();
+    const auto source = !has_own_row ? stand_in : is_far(row, first) ? distant_row : own_row;
+    if (!group_is_given && given_commands_.add(first, source)) commands_.emplace(first.at, first);
     // Two controllers may have chosen one serial.
-    if (row.kind == RowKind::command && !row_is_given && !wire::is_copy(row, commands.front()))
-        commands_.emplace(row.at, row);
+    if (row.kind == RowKind::command && !row_is_given && !wire::is_copy(row, first)) commands_.emplace(row.at, row);
 }
 
 }  // namespace punctual::control

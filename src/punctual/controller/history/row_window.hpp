@@ -5,6 +5,7 @@
 #include <queue>
 
 #include "punctual/controller/history/flow_changes.hpp"
+#include "punctual/controller/history/given_commands.hpp"
 #include "punctual/wire/history_rows.hpp"
 
 namespace punctual::control {
@@ -13,7 +14,7 @@ namespace punctual::control {
 ///
 /// A reading may be stored twice, and a command as up to three kinds of row. The first of such a group to come due
 /// stands for all. So whether a group has been given out follows from its rows' times and batches alone, and a scan
-/// that resumes needs no other memory.
+/// that resumes needs no other memory. `GivenCommands` covers a command whose rows are far apart and do not say so.
 class RowWindow {
 public:
     /// The rows of a group are at most this far apart, but for their `distant_dates`.
@@ -27,9 +28,9 @@ public:
         other,  ///< It only bears on other rows.
     };
 
-    /// All three must outlive it.
-    RowWindow(const HistoryScan& scan, const Directory& lists, const NumberSet& valves)
-        : scan_(scan), lists_(lists), valves_(valves) {}
+    /// All four must outlive it.
+    RowWindow(const HistoryScan& scan, const Directory& lists, const NumberSet& valves, GivenCommands& given_commands)
+        : scan_(scan), lists_(lists), valves_(valves), given_commands_(given_commands) {}
 
     /// A row of a time that was not asked for is `other`, whatever `standing` says.
     void add(HistoryRow row, Standing standing);
@@ -83,6 +84,7 @@ private:
     const HistoryScan& scan_;
     const Directory& lists_;
     const NumberSet& valves_;
+    GivenCommands& given_commands_;
     std::deque<Flow> flows_;  ///< By their numbers.
     std::priority_queue<Place, std::vector<Place>, std::greater<>> coming_;
     std::deque<Place> passed_;

@@ -4,6 +4,7 @@
 
 #include "punctual/controller/history.hpp"
 #include "punctual/controller/history/batch_scan.hpp"
+#include "punctual/controller/history/given_commands.hpp"
 
 namespace punctual::control {
 
@@ -13,6 +14,7 @@ struct ScanParts {
     const Directory& directory;
     const HistoryScan& scan;
     const NumberSet& valves;
+    GivenCommands& given_commands;
     std::uint64_t& last_scan_id;
 };
 
