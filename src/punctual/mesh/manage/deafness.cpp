@@ -20,8 +20,13 @@ constexpr Duration hearing_step = 100ms;
 /// In mean gaps between hearings. Chance makes one gap in 150 as long, and fewer among beacons, which come in turn.
 constexpr double gaps_for_a_dropout = 5;
 
-bool names(const LinkLosses& losses, Address neighbour) {
-    return std::ranges::count(losses, neighbour, &LinkLoss::neighbour) > 0;
+/// Whether a plan's link has failed `since` then. A node also lists links that it lost long ago, and that no plan has
+/// tried since. Those say nothing of a silence, which is common at an idle gateway that hears only some channels.
+bool has_failed(const PlantView& view, const LinkHealth::Ends& ends, const LinkLosses& losses, Instant since) {
+    const auto loss = std::ranges::find(losses, ends.lost, &LinkLoss::neighbour);
+    const auto link = view.health.links().find(ends);
+    return loss != losses.end() &&
+           (loss->is_used || (link != view.health.links().end() && link->second.told_at > since));
 }
 
 }  // namespace
@@ -41,7 +46,8 @@ bool Deafness::take_dropout(Instant now, bool flaps) {
 
 void Deafness::on_report_through_a_peer(Instant now, Address device, const DeviceReport& report) {
     if (now < heard_at_ + timing::missed_heartbeat) return;
-    const bool has_lost_the_link = names(joining_.losses(), device) || names(report.losses, view_.self);
+    const bool has_lost_the_link = has_failed(view_, {device, view_.self}, joining_.losses(), heard_at_) ||
+                                   has_failed(view_, {view_.self, device}, report.losses, heard_at_);
     const std::vector<Address> way = view_.way_in_force(now, device);
     if (has_lost_the_link || (!hears_devices(now) && !way.empty() && way.back() == view_.self))
         deaf_at_ = std::min(deaf_at_, now + time_to_hear);
