@@ -81,6 +81,18 @@ TEST_F(QueuedWrites, KnownIssueTheWriteThatTakesAFarValveIsRefused) {
     expect_known_issue(ends, {.right = ElementsAre(Dispatch::sent), .at_worst = ElementsAre(Dispatch::late)});
 }
 
+TEST_F(QueuedWrites, ThatGoOnOverAWireThatIsTooSlowKeepTheirValveOpenSoThatItIsMarked) {
+    plant.least_delay = 600ms;
+    for (int count = 0; count < 40; ++count) {
+        write(control_valve, {1});
+        queue.send();
+        plant.time += 200ms;
+        dispatcher.release_idle_valves();
+    }
+    EXPECT_THAT(plant.opened, ElementsAre(control_valve));
+    EXPECT_THAT(plant.commands, IsEmpty());
+}
+
 TEST_F(QueuedWrites, OneThatWaitsThroughAChangeOfItsRowIsRefused) {
     write(control_valve, {90});
     EXPECT_TRUE(queue.send());

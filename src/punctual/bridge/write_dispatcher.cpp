@@ -76,7 +76,8 @@ Dispatch WriteDispatcher::command(const std::map<FlowId, Payload>& commands, con
         const bool repeated = std::exchange(valves_.at(valve).written_until, until) > now;
         // One refused write keeps the valve from nobody. Writes that go on keep a dead valve open, so that it is
         // marked.
-        if (!can_go && !(repeated && !status.reachable && is_available(status))) continue;
+        const bool is_dead = !status.reachable || status.least_delay >= format(valve)->flow().deadline;
+        if (!can_go && !(repeated && is_dead && is_available(status))) continue;
         holds_[valve] = until;
         port_.open(valve);
         in_charge = in_charge && status.in_charge;
