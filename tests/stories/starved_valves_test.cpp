@@ -10,7 +10,7 @@ constexpr double never_admitted = 0.9999;
 class StarvedValves : public Story {
 protected:
     /// Behind two repeaters, among 30 sensors with this deadline.
-    FlowId valve_among_sensors(Duration period, Duration deadline, double q = 0.99) {
+    FlowId valve_among_sensors(Duration period, Duration deadline, double q = 0.99, Duration own = 250ms) {
         two_gateways();
         repeater(1, 0);
         repeater(2, 0);
@@ -20,7 +20,7 @@ protected:
                 flow(3 + place % 5 * 0.02, row * 0.08 - 0.2,
                      {.period = 1s, .min_period = 50ms, .deadline = deadline, .q = 0.95, .priority = 1}));
         }
-        return flow(3, 0, {.direction = Direction::down, .period = period, .deadline = 250ms, .q = q, .priority = 0});
+        return flow(3, 0, {.direction = Direction::down, .period = period, .deadline = own, .q = q, .priority = 0});
     }
 
     std::vector<FlowId> sensors_;
@@ -67,9 +67,10 @@ TEST_F(StarvedValves, LesserOnesLeaveOneOfPriority0ItsTurnsToBorrow) {
     EXPECT_GT(arrived(vital, 40s, 60s), 0.8);
 }
 
-// Two misses last 200 ms, which is less than a command may take. A trial's air would only be taken from the others.
-TEST_F(StarvedValves, OneWhoseBudgetCannotOutlastItsDeadlineGetsNoTrialsForLackOfAnswers) {
-    const FlowId valve = valve_among_sensors(100ms, 70ms, 0.999);
+// Two misses last 200 ms, which is less than a command and its receipt may take. A trial's air would only be taken from
+// the others.
+TEST_F(StarvedValves, OneWhoseBudgetCannotOutlastAnAnswerGetsNoTrialsForLackOfAnswers) {
+    const FlowId valve = valve_among_sensors(100ms, 70ms, 0.999, 150ms);
     happens(30s, 40s, event::Open{{number(valve)}});
     happens(29s, 5s, event::Pause{{device_of(valve)}});
     begin(73s);

@@ -313,10 +313,11 @@ bool Flow::misses_too_often(Lookout& lookout) {
 Cause Flow::run_trial(Lookout& lookout, Cause trouble) {
     // While old misses age, or a hop warns a fast flow, the path can prove itself.
     const bool only_warned = trouble == Cause::weak_link && !path_.weak() && pace_.last() <= fast_pace;
-    // A valve that sends its whole budget within its deadline would lack answers on any path.
+    // A valve that sends its whole budget within its deadline and a receipt's way would lack answers on any path.
+    constexpr Duration receipts_way = 200ms;
     const bool lacks_answers = trouble == Cause::budget_spent && spec_.direction == Direction::down &&
-                               budget_ * pace_.declared() > spec_.deadline && budget_left() >= reserve(budget_) &&
-                               may_overdraw(lookout);
+                               budget_ * pace_.declared() > spec_.deadline + receipts_way &&
+                               budget_left() >= reserve(budget_) && may_overdraw(lookout);
     if (lacks_answers) {
         trial_.on_unanswered(around_.now, ledger_);
     } else if (trouble == Cause::none || only_warned ||
