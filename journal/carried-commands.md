@@ -32,6 +32,6 @@ Rows reach history only if a controller falls silent, or if a gateway finds such
 
 ## What is left
 
-- Gateways that crashed [long before a controller stopped in order](bugs/stop-during-an-outage-warns-for-good.md) still warn.
+- Gateways that crashed [long before a controller ended](bugs/stop-during-an-outage-warns-for-good.md) still warn.
 - The warning stays even if the controller was only cut off, and writes all its rows when it is back. Withdrawing it would take a second kind of row, which every reader would have to match with the first.
 - A gateway whose links are reset, and which is then cut off with its controller, looks like one that has ended. Its last commands are missing with no warning until it is back.

@@ -20,8 +20,6 @@ constexpr Duration usual_silence = 500ms;
 constexpr Duration sure_silence = timing::notice + 500ms;
 /// Long enough for every gateway in reach to have written a controller's rows.
 constexpr Duration time_to_settle = 3 * timing::notice;
-/// A gateway that failed this long before a controller had no command from the span that history would warn of.
-constexpr Duration long_before = 2 * timing::notice;
 
 struct SavedController {
     std::uint64_t instance = 0;
@@ -63,7 +61,7 @@ SilentControllers::SilentControllers(Instant now, const Notes& notes, BatchLog& 
     for (auto& [instance, valves] : held.value_or(std::vector<SavedValves>{})) {
         if (!known_.contains(instance) || !valves.well_formed()) continue;
         known_[instance].valves = std::move(valves);
-        known_[instance].failed = {{ring.self(), now}};
+        known_[instance].failed = {ring.self()};
     }
 }
 
@@ -123,7 +121,7 @@ std::vector<wire::HistoryRow> SilentControllers::tick(Instant now, bool can_stor
         if (!known.valves.empty() && now < known.heard_anywhere + sure_silence) continue;
         const Verdict verdict = ask_peers(now, instance, known);
         if (verdict.is_silent && can_store && !misses_a_controller(now)) {
-            rows = rows_of(now, instance, known, verdict.heard_at);
+            rows = rows_of(now, known, verdict.heard_at);
         } else if (!verdict.is_settled) {
             continue;
         }
@@ -149,43 +147,28 @@ bool SilentControllers::may_have_unsaved_commands(Instant now, const Known& know
 
 void SilentControllers::note_failed_gateways(Instant now, std::uint64_t instance, Known& silent) const {
     silent.heard_anywhere = silent.heard_at;
-    if (silent.failed.contains(ring_.self())) silent.failed[ring_.self()] = silent.heard_at;
-    const auto note_failure = [&](Address gateway, Instant at) {
-        Instant& noted = silent.failed.try_emplace(gateway, at).first->second;
-        noted = std::max(noted, at);
-    };
     for (const Ring::Member& member : ring_.others()) {
         const auto theirs = std::ranges::find(member.pong.silences, instance, &wire::ControllerSilence::controller);
         if (theirs == member.pong.silences.end()) continue;
-        const Instant heard_at = member.pong.ping_sent_at - std::max(theirs->silent_for, 0us);
-        if (theirs->has_failed) note_failure(member.address, heard_at);
-        silent.heard_anywhere = std::max(silent.heard_anywhere, heard_at);
+        if (theirs->has_failed) silent.failed.insert(member.address);
+        silent.heard_anywhere =
+            std::max(silent.heard_anywhere, member.pong.ping_sent_at - std::max(theirs->silent_for, 0us));
     }
     for (const Ring::Member& member : ring_.others()) {
         if (!member.lost_at || silent.saved_date || abs(*member.lost_at - silent.heard_anywhere) > timing::notice)
             continue;
         if (!member.link) {
-            note_failure(member.address, *member.lost_at);
+            silent.failed.insert(member.address);
         } else if (now - *member.lost_at > usual_silence && !silent.failed.contains(member.address)) {
             silent.may_be_cut_off_with_one = true;
         }
     }
 }
 
-bool SilentControllers::may_lack_commands(Instant now, std::uint64_t instance, const Known& silent) const {
-    // Only a gateway that has not failed clears others. One that has may have been the last with any commands.
-    Instant heard_by_survivor = silent.failed.contains(ring_.self()) ? Instant::min() : silent.heard_at;
-    for (const Ring::Member& member : ring_.others()) {
-        if (!member.answers(now) || silent.failed.contains(member.address)) continue;
-        const auto theirs = std::ranges::find(member.pong.silences, instance, &wire::ControllerSilence::controller);
-        if (theirs == member.pong.silences.end()) continue;
-        heard_by_survivor = std::max(heard_by_survivor, member.pong.ping_sent_at - std::max(theirs->silent_for, 0us));
-    }
-    auto failed = silent.failed;
-    std::erase_if(failed, [&](const auto& each) { return each.second + long_before < heard_by_survivor; });
+bool SilentControllers::may_lack_commands(Instant now, const Known& silent) const {
     const auto is_away = [now](const Ring::Member& member) { return !member.answers(now); };
-    if (failed.contains(ring_.self()) && std::ranges::any_of(ring_.others(), is_away)) return true;
-    return failed.size() > 1 || silent.may_be_cut_off_with_one;
+    if (silent.failed.contains(ring_.self()) && std::ranges::any_of(ring_.others(), is_away)) return true;
+    return silent.failed.size() > 1 || silent.may_be_cut_off_with_one;
 }
 
 SilentControllers::Verdict SilentControllers::ask_peers(Instant now, std::uint64_t instance, const Known& known) const {
@@ -222,13 +205,12 @@ bool SilentControllers::misses_a_controller(Instant now) const {
     });
 }
 
-std::vector<wire::HistoryRow> SilentControllers::rows_of(Instant now, std::uint64_t instance, const Known& silent,
-                                                         Instant heard_at) const {
+std::vector<wire::HistoryRow> SilentControllers::rows_of(Instant now, const Known& silent, Instant heard_at) const {
     // A controller that has outlived this one writes those flows' history, or gets such rows in its turn.
     NumberSet flows = silent.flows;
     // If the peers heard it while this gateway was off, only they know which ones did. They write the other rows.
     const bool saw_no_end = heard_at > silent.heard_at + note_period + usual_silence;
-    for (const auto& [other_instance, other] : known_) {
+    for (const auto& [instance, other] : known_) {
         const bool may_have_run_beside_it = !silent.saved_date || other.was_saved || saw_no_end;
         if (may_have_run_beside_it && other.heard_at > silent.heard_at) flows.remove(other.flows);
     }
@@ -254,7 +236,7 @@ std::vector<wire::HistoryRow> SilentControllers::rows_of(Instant now, std::uint6
                             .text = reason});
         }
     }
-    if (!may_lack_commands(now, instance, silent)) return rows;
+    if (!may_lack_commands(now, silent)) return rows;
     const UtcTime end = std::max(at, clock_.utc(silent.heard_anywhere + beat_period));
     for (const NumberSet::Run run : silent.valves.runs()) {
         for (std::uint64_t valve = run.from; valve < run.to; ++valve) {

@@ -46,7 +46,7 @@ private:
         /// By any gateway, as its last pong said, even if it has fallen silent since. Kept only during a silence.
         Instant heard_anywhere = Instant::min();
         NumberSet valves;                      ///< Those that it holds.
-        std::map<Address, Instant> failed;     ///< The gateways that ended while they heard it, and when.
+        std::set<Address> failed;              ///< The gateways that ended as it fell silent.
         bool may_be_cut_off_with_one = false;  ///< A gateway fell silent with it, and did not end its link.
 
         [[nodiscard]] bool is_idle() const { return flows.empty() && valves.empty(); }
@@ -61,11 +61,10 @@ private:
     [[nodiscard]] Verdict ask_peers(Instant now, std::uint64_t instance, const Known& known) const;
     /// Whether a peer hears a controller that this gateway does not, and which may have taken any flow over.
     [[nodiscard]] bool misses_a_controller(Instant now) const;
-    [[nodiscard]] std::vector<wire::HistoryRow> rows_of(Instant now, std::uint64_t instance, const Known& silent,
-                                                        Instant heard_at) const;
+    [[nodiscard]] std::vector<wire::HistoryRow> rows_of(Instant now, const Known& silent, Instant heard_at) const;
     [[nodiscard]] bool may_have_unsaved_commands(Instant now, const Known& known) const;
     void note_failed_gateways(Instant now, std::uint64_t instance, Known& silent) const;
-    [[nodiscard]] bool may_lack_commands(Instant now, std::uint64_t instance, const Known& silent) const;
+    [[nodiscard]] bool may_lack_commands(Instant now, const Known& silent) const;
     void save(Instant now);
 
     BatchLog& log_;
