@@ -14,9 +14,10 @@ Each find has its file in [bugs](bugs/).
 | the bridges | 86d791d4 | directed trials with stock clients | 4 |
 | the record again; budgets | 86d791d4 | 27 runs, 1,466 faults, 1.16 million promised messages | 5 |
 | restores; the second fixes | 86d791d4 | directed trials | 7 |
+| the last fixes | 9b377b31 to 91b9c225 | directed trials | 4 |
 
 In no recorded run was a message late, doubled, altered or reordered, a receipt false, or an acknowledged reading lost. Twenty of the last 27 runs broke a lesser rule, mostly history's status or a needless warning.
-About half of the finds in the fixes were new bugs of those fixes. Lending idle appointments needed four rounds.
+About half of the finds in the fixes were new bugs of those fixes. Lending idle appointments took five rounds, and still has [an open bug](bugs/tiny-budgets-take-trials.md).
 
 ## Leads that were seen, and have no script
 

@@ -79,6 +79,21 @@ TEST_F(StarvedValves, OneWhoseBudgetCannotOutlastAnAnswerGetsNoTrialsForLackOfAn
     EXPECT_THAT(arrived(valve, 50s, 70s), testing::AnyOf(testing::Lt(0.1), testing::Gt(0.9)));
 }
 
+TEST_F(StarvedValves, KnownIssueLesserOnesWithTinyBudgetsTakeTrialsThatGetAVitalOneMarked) {
+    const FlowId vital = valve_among_sensors(250ms, 250ms, 0.99, 120ms);
+    DeviceIndexes lesser;
+    for (int place = 1; place <= 10; ++place) {
+        lesser.push_back(device_of(
+            flow(3, 0.02 * place,
+                 {.direction = Direction::down, .period = 100ms, .deadline = 250ms, .q = 0.9985, .priority = 3})));
+    }
+    for (const Duration at : {30s, 40s}) happens(at, 2500ms, event::Pause{lesser});
+    begin(103s);
+    end();
+    expect_on_some_seeds(held(vital, 60s, 100s) ? 1 : 0, {.seeds = 1, .most_wrong = 1},
+                         {.right = testing::Eq(1), .at_worst = testing::Eq(0)}, 12);
+}
+
 // The sensors have no time to lend, so only a trial's air can bring the valve's first answer.
 TEST_F(StarvedValves, OneThatCouldNotBeReachedAsItWasOpenedGetsItsTrial) {
     const FlowId valve = valve_among_sensors(40ms, 70ms);
