@@ -8,6 +8,7 @@ dBm are doubles with the low byte first, and an optional field (`?`) follows a 0
 | from | kind | fields |
 |---|---|---|
 | host | 0, attach | version, address, whether it shares the radio's clock |
+| host | 3, approach | as attach. It gives no radios yet: beats may follow, and then an attach |
 | radio | 0, refusal | text. The link then closes |
 | either | 1, clock beat | sent at, (the last beat's sent at, when that came)? |
 | host | 2, command | radio, then one of the commands below |

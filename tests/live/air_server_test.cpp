@@ -277,6 +277,34 @@ TEST_F(RemoteAir, TellsOfOrdersThatCameTooLate) {
     EXPECT_EQ(late.failures[0].cause, WindowFailure::Cause::too_late);
 }
 
+TEST_F(RemoteAir, LeavesRadiosWithTheirHostUntilTheNextHasReadTheirClockAndTakesThem) {
+    Node sender(loop, device_host, 0, 0h);
+    Node first(loop, device_host, 1, 3h);
+    attach(sender, first);
+    first.radios.watch_link([&](bool /*up*/) { first.radios.let_go(); });
+    const auto send_to = [&](const Node& receiver, std::size_t frames) {
+        sender.results.clear();
+        sender.radio().transmit(acked(frame(0, address_of(1))));
+        return loop.run_until([&] { return !sender.results.empty() && receiver.frames.size() == frames; }, patience);
+    };
+    {
+        Node failed(loop, device_host, 1, 3h);
+        failed.radios.wait_in_line();
+        ASSERT_TRUE(loop.run_until([&] { return failed.radios.can_take(); }, patience));
+    }
+    Node next(loop, device_host, 1, 3h);
+    next.radios.wait_in_line();
+    ASSERT_TRUE(loop.run_until([&] { return next.radios.can_take(); }, patience));
+    EXPECT_TRUE(send_to(first, 1));
+    EXPECT_TRUE(next.frames.empty());
+
+    next.radios.take();
+    EXPECT_EQ(next.radios.trouble(), "");
+    ASSERT_TRUE(loop.run_until([&] { return !first.radios.trouble().empty(); }, patience));
+    attach(sender, next);
+    EXPECT_TRUE(send_to(next, 1));
+}
+
 TEST_F(RemoteAir, GivesRadiosOnlyToTheirOwnCredential) {
     expect_refusal(Node(loop, as({"historian", net::Rights::commander}), 0, 0s), "not for that node");
     expect_refusal(Node(loop, device_host, 2, 0s), "not for that node");

@@ -13,12 +13,20 @@ inline constexpr std::uint8_t radio_protocol_version = 2;
 /// A host with a clock of its own is taken to have lost power when no beat has come from it for this long.
 inline constexpr Duration radio_silence_limit = 500ms;
 
-/// The host's first message, which powers its radios. They lose power when the link ends.
+/// The host's first message, which powers its radios, and takes them from any other host. They lose power when the
+/// link ends.
 struct Attach {
     std::uint8_t version = radio_protocol_version;
     Address address{};
     bool shares_clock = false;  ///< If not, both ends send clock beats.
     static auto fields(auto& self) { return std::tie(self.version, self.address, self.shares_clock); }
+};
+
+/// A host may begin with this instead, and attach later. It can exchange clock beats meanwhile, while another host
+/// still has the radios.
+struct Approach {
+    Attach as;
+    static auto fields(auto& self) { return std::tie(self.as); }
 };
 
 struct Listen {
@@ -76,7 +84,7 @@ struct Refusal {
     static auto fields(auto& self) { return std::tie(self.reason); }
 };
 
-using ToRadio = std::variant<Attach, ClockBeat, RadioCommand>;
+using ToRadio = std::variant<Attach, ClockBeat, RadioCommand, Approach>;
 using ToHost = std::variant<Refusal, ClockBeat, RadioEvent>;
 
 }  // namespace punctual::host

@@ -10,6 +10,8 @@ namespace {
 /// A host is busiest as it starts, and a round trip that was held up puts its slots off by half the delay. So a new
 /// link's beats come this close together, and each gap is half as long again as the last, up to `beat_period`.
 constexpr Duration first_beat_gap = 1ms;
+/// They take about 70 ms, and one of them has then had a quick round trip.
+constexpr int beats_to_know_a_clock = 10;
 
 }  // namespace
 
@@ -125,10 +127,26 @@ void RemoteRadios::let_go() {
     dialer_.stop();
 }
 
+Attach RemoteRadios::attachment() const {
+    return {.address = address_, .shares_clock = waker_.clock().shared_with_radio()};
+}
+
+bool RemoteRadios::can_take() const {
+    return dialer_.link() != nullptr &&
+           (waker_.clock().shared_with_radio() || answered_beats_ >= beats_to_know_a_clock);
+}
+
+void RemoteRadios::take() {
+    if (!std::exchange(waits_, false) || dialer_.link() == nullptr) return;
+    send<ToRadio>(*dialer_.link(), attachment());
+    if (waker_.clock().shared_with_radio() || answered_beats_ > 0) begin();
+    dialer_.link()->flush();
+}
+
 void RemoteRadios::on_open() {
-    const bool shares_clock = waker_.clock().shared_with_radio();
-    send<ToRadio>(*dialer_.link(), Attach{.address = address_, .shares_clock = shares_clock});
-    if (shares_clock) return begin();
+    waits_ ? send<ToRadio>(*dialer_.link(), Approach{attachment()}) : send<ToRadio>(*dialer_.link(), attachment());
+    if (waker_.clock().shared_with_radio()) return waits_ ? void() : begin();
+    answered_beats_ = 0;
     radio_clock_ = host_clock_at_radio_ = PeerClock(drift_ppm_);
     radio_clock_fit_ = {};
     beat_gap_ = first_beat_gap;
@@ -161,6 +179,8 @@ void RemoteRadios::on_beat(const ClockBeat& beat) {
     if (!beat.echo) return;
     radio_clock_fit_.add(beat.echo->sent_at, beat.echo->received_at + (beat.sent_at - beat.echo->received_at) / 2, now);
     host_clock_at_radio_.on_beat(beat.echo->received_at, {.sent_at = beat.echo->sent_at});
+    ++answered_beats_;
+    if (waits_) return;
     if (!usable_) return begin();
     for (const auto& proxy : proxies_) proxy->realign_table();
 }

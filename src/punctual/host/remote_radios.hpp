@@ -12,6 +12,7 @@
 
 namespace punctual::host {
 
+struct Attach;
 struct RadioEvent;
 
 /// A host's radios, at the far end of a link. A port to real hardware replaces this and nothing else.
@@ -28,6 +29,12 @@ public:
     void serve(RadioHost& host) { host_ = &host; }
     /// `on_link` is told whenever the radios become usable, or cease to be. They start unusable.
     void watch_link(std::function<void(bool up)> on_link) { on_link_ = std::move(on_link); }
+    /// Leaves the radios to another host until `take`, and meanwhile links and reads their clock. Call it before the
+    /// loop runs.
+    void wait_in_line() { waits_ = true; }
+    /// Whether `take` would make them usable at once, with a clock that has been read well.
+    [[nodiscard]] bool can_take() const;
+    void take();
     /// Closes the link for good. The host hears nothing more.
     void let_go();
 
@@ -45,6 +52,7 @@ private:
     void on_event(const RadioEvent& event);
     void on_close();
     void send_beat();
+    [[nodiscard]] Attach attachment() const;
     void begin();
     /// For placing frames and windows.
     [[nodiscard]] Instant on_radio_clock(Instant instant) const;
@@ -61,6 +69,8 @@ private:
     RadioHost* host_ = nullptr;
     std::function<void(bool up)> on_link_ = [](bool /*up*/) {};
     std::vector<std::unique_ptr<Proxy>> proxies_;
+    bool waits_ = false;
+    int answered_beats_ = 0;  ///< On this link.
     bool usable_ = false;
     bool centres_times_ = false;
     PeerClock radio_clock_;

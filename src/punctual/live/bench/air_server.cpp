@@ -146,9 +146,8 @@ void AirServer::on_message(Host& host, ByteView bytes) {
         }
         const auto message = decode<host::ToRadio>(bytes);
         if (!message) throw Breach("a malformed message");
-        if (std::holds_alternative<host::Attach>(*message) == host.device.has_value())
-            throw Breach("attach first, and once");
         std::visit(Overloaded{[&](const host::Attach& request) { attach(host, request); },
+                              [&](const host::Approach& request) { greet(host, request.as); },
                               [&](const ClockBeat& beat) { on_beat(host, beat); },
                               [&](const host::RadioCommand& command) { obey(host, command); }},
                    *message);
@@ -158,16 +157,24 @@ void AirServer::on_message(Host& host, ByteView bytes) {
     set_timer();
 }
 
+bool AirServer::is_attached(const Host& host) const { return host.device && attached_[*host.device] == &host; }
+
 void AirServer::attach(Host& host, const host::Attach& request) {
+    if (!host.device || is_attached(host)) greet(host, request);
+    const std::size_t device = host.device.value();
+    if (attached_[device] != nullptr) dismiss(*attached_[device], "another host has taken these radios");
+    attached_[device] = &host;
+    air().set_power(device, true);
+}
+
+void AirServer::greet(Host& host, const host::Attach& request) {
+    if (host.device) throw Breach("attach first, and once");
     const auto place = places_.find(request.address);
     if (place == places_.end()) throw Breach("the air's plant has no such node");
     const std::size_t device = place->second;
     if (!may_be(host.link->peer(), model_->plant.directory.devices[device]))
         throw Breach("this credential is not for that node");
-    if (attached_[device] != nullptr) dismiss(*attached_[device], "another host has taken these radios");
-    attached_[device] = &host;
     host.device = device;
-    air().set_power(device, true);
     if (request.shares_clock) return;
     host.clock.emplace(drift_ppm_);
     host.silence.emplace(loop_, [this, &host] { dismiss(host, "no clock beat came in time"); });
@@ -175,6 +182,7 @@ void AirServer::attach(Host& host, const host::Attach& request) {
 }
 
 void AirServer::on_beat(Host& host, const ClockBeat& beat) {
+    if (!host.device) throw Breach("attach first, and once");
     if (!host.clock) throw Breach("a clock beat from a host that shares its radio's clock");
     const Instant now = air().clock(*host.device).local(true_now());
     host.clock->on_beat(now, beat);
@@ -184,6 +192,7 @@ void AirServer::on_beat(Host& host, const ClockBeat& beat) {
 }
 
 void AirServer::obey(Host& host, const host::RadioCommand& command) {
+    if (!is_attached(host)) throw Breach("attach first, and once");
     if (command.radio >= air().radio_count(*host.device)) throw Breach("the air's plant has fewer radios on this node");
     if (host.clock && !host.beaten) throw Breach("a command before the first clock beat");
     Radio& radio = air().radio({*host.device, command.radio});
@@ -207,7 +216,7 @@ void AirServer::dismiss(Host& host, const std::string& reason) {
     catch_up();
     host::send<ToHost>(*host.link, host::Refusal{reason.substr(0, longest_refusal)});
     host.link->flush();
-    if (host.device) {
+    if (is_attached(host)) {
         attached_[*host.device] = nullptr;
         air().set_power(*host.device, false);
         air().set_paused(*host.device, false);

@@ -57,6 +57,9 @@ private:
 
     void on_message(Host& host, ByteView bytes);
     void attach(Host& host, const host::Attach& request);
+    /// Learns which node the host is, which does not give it the radios yet.
+    void greet(Host& host, const host::Attach& request);
+    [[nodiscard]] bool is_attached(const Host& host) const;
     void on_beat(Host& host, const ClockBeat& beat);
     void obey(Host& host, const host::RadioCommand& command);
     void dismiss(Host& host, const std::string& reason);
