@@ -374,6 +374,49 @@ TEST_F(PairedWires, ThatCrossLeaveOne) {
     expect_one_link();
 }
 
+TEST_F(PairedWires, LeaveTheLinkThatWorksAloneUntilACallBesideItSpeaks) {
+    pair(true, false);
+    expect_one_link();
+    End next(loop);
+    bool has_called = false;
+    at_second = [&](auto link) {
+        has_called = true;
+        client.wire.accept(std::move(link));
+    };
+    next.wire.dial(net::tls_connector(loop, net::issue(authority, identity), second_port.endpoint(), second));
+    ASSERT_TRUE(loop.run_until([&] { return has_called && !next.log.empty(); }, 30s));
+    expect_one_link();
+    EXPECT_EQ(std::ranges::count(client.log, "up"), 1);
+
+    next.say("next");
+    EXPECT_TRUE(loop.run_until([&] { return std::ranges::count(client.log, "next") == 1; }, 30s));
+}
+
+TEST_F(Wires, ThatAreInvitedHaveTheirNextLinkBeforeThisOneEnds) {
+    dial_as(net::Rights::commander);
+    End reader(loop);
+    reader.wire.dial(net::tls_connector(loop, net::issue(authority, {"watch", net::Rights::commander}), port.endpoint(),
+                                        identity, net::Handshake::in_turn));
+    ASSERT_TRUE(told(gateway, 2) && told(client, 1));
+    End next(loop);
+    listener.reset();
+    listener = net::listen_tls(loop, net::issue(authority, identity), port.endpoint(),
+                               [&](auto link) { next.wire.accept(std::move(link)); });
+    EXPECT_EQ(gateway.wire.invite(), 1);
+    ASSERT_TRUE(loop.run_until([&] { return next.wire.callers() == 1; }, 30s));
+    client.say("old");
+    ASSERT_TRUE(told(gateway, 3));
+
+    // No further handshake could succeed.
+    listener.reset();
+    for (const LinkId id : {LinkId{1}, LinkId{2}}) gateway.wire.close(id);
+    ASSERT_TRUE(told(client, 3));
+    client.say("new");
+    ASSERT_TRUE(told(next, 2));
+    EXPECT_EQ(client.log, (std::vector<std::string>{"up", "down", "up"}));
+    EXPECT_EQ(next.log.back(), "new");
+}
+
 TEST_F(Wires, AreNotForADeviceHost) {
     dial_as(net::Rights::device_host);
     ASSERT_TRUE(told(client, 2));

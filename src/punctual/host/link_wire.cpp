@@ -36,6 +36,8 @@ Peer peer_of(const net::Identity& identity) {
     return peer;
 }
 
+bool cannot_wait(const Peer& peer) { return peer.gateway || peer.permit.may_command; }
+
 template <class Map, class Test>
 std::vector<LinkId> ids_where(const Map& connections, const Test& test) {
     std::vector<LinkId> ids;
@@ -54,6 +56,8 @@ struct LinkWire::Connection {
     bool dialled = false;
     bool held = true;
     bool announced = false;
+    /// A gateway's call beside a link that works may be its next program's. It counts from its first message.
+    bool is_ahead = false;
     bool doomed = false;
     bool understood = false;
     std::vector<Buffer> held_in;
@@ -93,7 +97,8 @@ void LinkWire::pair(const std::string& own_name, const std::string& name, net::C
     if (own_name < name) return dial(std::move(connector));
     dial([this, name, connector = std::move(connector),
           waited = at_once ? turns_to_wait : 0](net::OnConnect answer) mutable -> std::unique_ptr<net::Pending> {
-        waited = links_to(name).empty() ? std::min(waited + 1, turns_to_wait) : 0;
+        const bool calls_ahead = std::ranges::count(dialled_out_of_turn(), name) > 0;
+        if (!calls_ahead) waited = links_to(name).empty() ? std::min(waited + 1, turns_to_wait) : 0;
         if (waited < turns_to_wait) return std::make_unique<Forgone>(waker_.loop(), answer);
         return connector(std::move(answer));
     });
@@ -111,7 +116,7 @@ std::vector<std::string> LinkWire::dialled_out_of_turn() const {
 std::vector<LinkId> LinkWire::links_to(const std::string& gateway) const {
     return ids_where(connections_, [&](const Connection& connection) {
         return connection.peer.gateway && connection.peer.name == gateway && connection.link != nullptr &&
-               !connection.doomed;
+               !connection.doomed && !connection.is_ahead;
     });
 }
 
@@ -127,17 +132,35 @@ void LinkWire::keep_one(LinkId newest) {
 }
 
 void LinkWire::add(LinkId id, net::Link& link, bool dialled, std::function<void()> hang_up) {
-    connections_[id] =
-        std::make_unique<Connection>(Connection{peer_of(link.peer().value()), &link, std::move(hang_up), dialled});
+    Connection added{peer_of(link.peer().value()), &link, std::move(hang_up), dialled};
+    added.is_ahead = !dialled && added.peer.gateway && !links_to(added.peer.name).empty();
+    connections_[id] = std::make_unique<Connection>(std::move(added));
+    if (!connections_[id]->is_ahead) take_up(id);
+}
+
+void LinkWire::take_up(LinkId id) {
+    Connection& connection = *connections_.at(id);
+    connection.is_ahead = false;
     keep_one(id);
-    if (!connections_[id]->doomed && !cut_off_(connections_[id]->peer)) release(id);
+    if (!connection.doomed && !cut_off_(connection.peer)) release(id);
+}
+
+std::size_t LinkWire::invite() {
+    return std::ranges::count_if(accepted_, [this](const auto& each) {
+        return cannot_wait(connections_.at(each.first)->peer) && each.second->invite();
+    });
+}
+
+std::size_t LinkWire::callers() const {
+    return std::ranges::count_if(accepted_,
+                                 [this](const auto& each) { return cannot_wait(connections_.at(each.first)->peer); });
 }
 
 void LinkWire::hold(std::function<bool(const Peer&)> cut_off) {
     cut_off_ = std::move(cut_off);
     for (const auto& [id, connection] : connections_) connection->held |= cut_off_(connection->peer);
     const auto freed = [this](const Connection& connection) {
-        return connection.held && !connection.doomed && !cut_off_(connection.peer);
+        return connection.held && !connection.doomed && !connection.is_ahead && !cut_off_(connection.peer);
     };
     for (const LinkId id : ids_where(connections_, freed)) release(id);
 }
@@ -156,6 +179,7 @@ void LinkWire::release(LinkId id) {
 
 void LinkWire::on_message(LinkId id, ByteView message) {
     Connection& connection = *connections_.at(id);
+    if (connection.is_ahead) take_up(id);
     if (connection.doomed) return;
     if (connection.held) return keep(connection, connection.held_in, message);
     // The first message is the handshake. This end has sent its own by now, so both can name the other's version.

@@ -27,8 +27,12 @@ public:
     void pair(const std::string& own_name, const std::string& name, net::Connector connector, bool at_once = false);
     /// The gateways that were to dial, and to which it has a link only because it did.
     [[nodiscard]] std::vector<std::string> dialled_out_of_turn() const;
-    /// Plays a partition: all that passes to or from these peers, their coming and going too, waits until a later
-    /// call no longer names them.
+    /// Has the gateways and controllers that have dialled it make their next links now, and returns their number.
+    std::size_t invite();
+    /// How many gateways, and clients that may command, have a link that they have dialled.
+    [[nodiscard]] std::size_t callers() const;
+    /// All that passes to or from these peers, their coming and going too, waits until a later call no longer names
+    /// them. That plays a partition, or keeps links for when this program takes over.
     void hold(std::function<bool(const Peer&)> cut_off);
     /// Why each dialled link that is down is so.
     [[nodiscard]] std::vector<std::string> failures() const;
@@ -53,6 +57,7 @@ private:
     };
 
     void add(LinkId id, net::Link& link, bool dialled, std::function<void()> hang_up);
+    void take_up(LinkId id);
     [[nodiscard]] std::vector<LinkId> links_to(const std::string& gateway) const;
     /// Closes the link, or the others to its gateway.
     void keep_one(LinkId newest);

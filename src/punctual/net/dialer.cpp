@@ -29,6 +29,7 @@ Dialer::Dialer(Loop& loop, Connector connector, Handlers handlers)
 }
 
 void Dialer::attempt() {
+    if (next_link_) return adopt(std::move(next_link_));
     timer_.set_after(attempt_limit);
     attempt_ = connector_([this](std::unique_ptr<Link> link, const std::string& failure) {
         if (!link) return drop(failure);
@@ -36,15 +37,22 @@ void Dialer::attempt() {
     });
 }
 
+void Dialer::call_ahead() {
+    attempt_ = connector_(
+        [this](std::unique_ptr<Link> link, const std::string& /*failure*/) { next_link_ = std::move(link); });
+}
+
 void Dialer::adopt(std::unique_ptr<Link> link) {
     timer_.cancel();
     attempt_.reset();
     link_ = std::move(link);
     opened_at_ = machine_now();
-    link_->start({handlers_.on_message, [this](const std::string& reason) {
+    link_->start({handlers_.on_message,
+                  [this](const std::string& reason) {
                       const auto peer = link_->peer();
                       drop(peer ? "the link to " + peer->name + " ended: " + reason : reason);
-                  }});
+                  },
+                  [this] { call_ahead(); }});
     handlers_.on_open();
 }
 
@@ -54,13 +62,14 @@ void Dialer::drop(const std::string& reason) {
     attempt_.reset();
     const bool lasted = link_ && machine_now() - opened_at_ >= lasting_link;
     retry_delay_ = lasted ? first_retry_delay : std::min(scaled(retry_delay_, retry_growth), longest_retry_delay);
-    timer_.set_after(retry_delay_);
+    timer_.set_after(next_link_ ? 0us : retry_delay_);
     if (std::exchange(link_, nullptr)) handlers_.on_close();
 }
 
 void Dialer::stop() {
     drop("closed from this end");
     timer_.cancel();
+    next_link_.reset();
 }
 
 }  // namespace punctual::net

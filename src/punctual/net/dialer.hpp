@@ -5,7 +5,8 @@
 
 namespace punctual::net {
 
-/// Keeps one link up, connecting again whenever it breaks.
+/// Keeps one link up, connecting again whenever it breaks. If it is invited to, it makes the next link ahead, and takes
+/// that up the moment that the present one ends.
 class Dialer {
 public:
     struct Handlers {
@@ -30,12 +31,14 @@ public:
 
 private:
     void attempt();
+    void call_ahead();
     void adopt(std::unique_ptr<Link> link);
 
     Connector connector_;
     Handlers handlers_;
     std::unique_ptr<Pending> attempt_;
     std::unique_ptr<Link> link_;
+    std::unique_ptr<Link> next_link_;  ///< Not started.
     std::string failure_ = "not connected yet";
     bool dropped_ = false;
     MachineTime opened_at_;

@@ -21,6 +21,8 @@ public:
     struct Handlers {
         std::function<void(ByteView message)> on_message;
         std::function<void(const std::string& reason)> on_close;
+        /// The other end is about to make way for another process, which is listening at its address already.
+        std::function<void()> on_invitation;
     };
 
     virtual ~Link() = default;
@@ -30,6 +32,9 @@ public:
     virtual void send(ByteView message) = 0;
     /// Writes now what `send` has gathered.
     virtual void flush() = 0;
+    /// Asks the end that dialled to make its next link now, while this one still works. False if it is not asked, as
+    /// it has said that its calls can wait.
+    virtual bool invite() { return false; }
     /// Bytes that the operating system has not taken yet.
     [[nodiscard]] virtual std::size_t backlog() const = 0;
     /// Whom TLS proved to be at the other end. Absent on a local socket.

@@ -15,6 +15,8 @@ constexpr Duration time_to_show_renewal = 2s;
 static_assert(time_to_show_renewal + 2 * TcpWatch::period <= retired_link_life);
 /// A control message of this size is the generation of the oldest authority that its sender trusts.
 constexpr std::size_t generation_bytes = 4;
+/// An empty one is an invitation.
+constexpr std::size_t invitation_bytes = 0;
 constexpr const char* retired_text = "its certificate is from a retired authority";
 
 using Signing = std::unique_ptr<EVP_MD_CTX, Release<EVP_MD_CTX_free>>;
@@ -51,6 +53,7 @@ public:
         for (int i = 0; i < sk_X509_num(sent); ++i) chain.push_back(shared(sk_X509_value(sent, i)));
         set_peers_chain(std::move(chain));
         link_.on_control([this](ByteView message) {
+            if (message.size() == invitation_bytes) return on_invitation_ ? on_invitation_() : void();
             message.size() == generation_bytes ? take_oldest_authority(message) : take_renewal(message);
         });
         link_.watch(TcpWatch::period, [this, tcp = TcpWatch(stream->next_layer().native_handle())]() mutable {
@@ -69,6 +72,7 @@ public:
         follow_credential();
         refused_ = distrusted_at_.has_value();
         if (refused_) handlers.on_message = [](ByteView /*message*/) {};
+        on_invitation_ = std::move(handlers.on_invitation);
         tell_oldest_authority();
         link_.start(
             {std::move(handlers.on_message), [on_close = std::move(handlers.on_close)](const std::string& reason) {
@@ -79,6 +83,13 @@ public:
         if (!refused_) link_.send(message);
     }
     void flush() override { link_.flush(); }
+    bool invite() override {
+        // Only a caller whose handshake may wait names a server.
+        if (SSL_is_server(session_) != 1 || SSL_get_servername(session_, TLSEXT_NAMETYPE_host_name) != nullptr)
+            return false;
+        link_.send_control({});
+        return true;
+    }
     [[nodiscard]] std::size_t backlog() const override { return link_.backlog(); }
     [[nodiscard]] std::optional<Identity> peer() const override { return link_.peer(); }
 
@@ -166,6 +177,7 @@ private:
     SSL* session_;
     Credential shown_;
     StreamLink<TlsStream> link_;
+    std::function<void()> on_invitation_;
     Chain peers_chain_;
     std::optional<MachineTime> distrusted_at_;
     bool refused_ = false;  ///< Its other end was distrusted from the start, so no message passes.
