@@ -129,6 +129,20 @@ TEST(WireTime, ALoneGatewayHandsItsTimeToItsNextStart) {
     EXPECT_FALSE(rig.nodes[0]->joining.resume(rig.local(0), view(std::array<std::uint8_t, 3>{1, 2, 3})));
 }
 
+TEST(WireTime, AGatewayThatHasResumedTakesNoTimeFromAWireThatIsHeldUpOneWay) {
+    Rig rig(chain(2, 2));
+    rig.settle();
+    rig.run_for(5s);
+    for (const std::size_t gateway : {0, 1}) {
+        rig.nodes[1 - gateway]->wire_backlog = 4ms;
+        ASSERT_TRUE(rig.hand_over(gateway));
+        rig.run_for(1s);
+        EXPECT_LT(rig.clock_gap(0, 1), 100us);
+        rig.nodes[1 - gateway]->wire_backlog = {};
+        rig.run_for(5s);
+    }
+}
+
 /// Starts the gateways of `late` anew, cut off from the others, and heals the wire when they have an epoch.
 void start_apart_and_meet(Rig& rig, const std::set<std::size_t>& late) {
     for (const std::size_t gateway : late) rig.power_off(gateway);

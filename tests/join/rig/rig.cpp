@@ -31,7 +31,7 @@ void Rig::Node::send_to_peer(Address gateway, ByteView bytes) {
     const auto link = rig.links_.find(ends);
     if (link == rig.links_.end()) return;
     auto& [connection, last] = link->second;
-    last = std::max(last, rig.air.now() + 200us + rig.random_.exponential(100us));
+    last = std::max(last, rig.air.now() + 200us + rig.random_.exponential(100us) + wire_backlog);
     rig.wire_.emplace(last, [&owner = rig, ends, sent_on = connection, copy = std::vector(bytes.begin(), bytes.end())] {
         const auto still = owner.links_.find(ends);
         if (still == owner.links_.end() || still->second.first != sent_on) return;

@@ -29,6 +29,7 @@ public:
         SharedRadios radios;
         Joining joining;
         TrueTime wakes_at = end_of_time;
+        Duration wire_backlog{};  ///< Holds up all that it sends to its peers.
     };
     struct Arrival {
         std::size_t at = 0;

@@ -22,6 +22,9 @@ constexpr Duration ping_gap = 1ms;
 constexpr Duration batch_patience = 5ms;
 constexpr Duration lost_batch_after = 2s;
 constexpr Duration longest_batch_gap = 2s;
+/// A gateway that has resumed goes by its own clock for this long. It may have been the source, and so not know the
+/// wire.
+constexpr Duration time_to_relink = 500ms;
 /// Of two epochs with as many gateways, that of the lower address stays unless the other is older by this much. The
 /// ages that the two compare differ by the wire's delay, and epochs that begin together are common.
 constexpr Duration age_margin = 1s;
@@ -33,9 +36,10 @@ struct Saved {
     ClockServo::Sample base;
     ClockServo::Sample last;
     std::optional<Tuning> tuning;
+    std::optional<Duration> usual_round_trip;
 
     static auto fields(auto& self) {
-        return std::tie(self.epoch, self.size, self.since, self.base, self.last, self.tuning);
+        return std::tie(self.epoch, self.size, self.since, self.base, self.last, self.tuning, self.usual_round_trip);
     }
 };
 /// What a quiet wire adds to a round trip at random.
@@ -302,7 +306,8 @@ Buffer WireTime::save() const {
                                  since_,
                                  {base, mapping.to_network(base)},
                                  {mapping.local, mapping.network},
-                                 state_.synced->timetable.tuning()});
+                                 state_.synced->timetable.tuning(),
+                                 usual_round_trip_});
 }
 
 bool WireTime::resume(Instant now, ByteView bytes) {
@@ -312,6 +317,9 @@ bool WireTime::resume(Instant now, ByteView bytes) {
     servo.take(saved->last);
     if (!is_in_range(servo.estimate().mapping.to_network(now), state_.timing)) return false;
     since_ = saved->since;
+    // Its wires are busiest as they come up, and a batch that they held up one way would put its cell's slots off.
+    usual_round_trip_ = saved->usual_round_trip.value_or(usual_round_trip_);
+    next_ping_at_ = now + time_to_relink;
     start_time(now, saved->epoch, saved->size, saved->tuning, servo);
     return true;
 }
