@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "manage/unused_host.hpp"
 #include "punctual/mesh/manage/repairs.hpp"
 
 namespace punctual::mesh::next_step_test {
@@ -12,16 +13,6 @@ constexpr Address relay{1};
 constexpr Address child{2};
 constexpr Address sibling{3};
 constexpr Edition edition = 10'000;
-
-class UnusedHost : public RootCarrierHost {
-    void on_message(Instant /*now*/, const Message& /*message*/) override {}
-    void on_route_down(Instant /*now*/, FlowId /*flow*/, const std::optional<PathReport>& /*path*/,
-                       Duration /*cost*/) override {}
-    const FlowSpec* find_flow(FlowId /*flow*/) override { return nullptr; }
-    NodeKeys& keys() override { throw std::logic_error("no step needs keys"); }
-    void send_to_peer(Address /*gateway*/, ByteView /*bytes*/) override {}
-    void compute(Job /*job*/, std::function<void(Instant)> /*done*/) override {}
-};
 
 /// One region, whose plan was ordered at 10 s. The relay has three children, and the gateway has all other devices.
 class NextStep : public testing::Test {

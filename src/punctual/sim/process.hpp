@@ -7,6 +7,14 @@
 
 namespace punctual::sim {
 
+/// Computing takes no simulated time, so tests count the work of each call into a process's logic.
+class TurnWatcher {
+public:
+    virtual ~TurnWatcher() = default;
+    virtual void before_turn() = 0;
+    virtual void after_turn() = 0;
+};
+
 /// What devices, gateways and controllers have in common: a clock, a wake-up, and power that may go.
 /// Faults overlap, so a process runs again only when the last of those that stopped it has ended.
 class Process {
@@ -32,9 +40,12 @@ public:
     /// Makes a call into the logic, which may change when it wants to wake.
     template <class Call>
     void call(const Call& into_logic) {
+        if (watcher_ != nullptr) watcher_->before_turn();
         into_logic(now());
         follow_wakeup();
+        if (watcher_ != nullptr) watcher_->after_turn();
     }
+    void watch_turns(TurnWatcher& watcher) { watcher_ = &watcher; }
 
 protected:
     virtual void start() = 0;
@@ -58,6 +69,7 @@ private:
 
     Agenda& agenda_;
     DriftingClock clock_;
+    TurnWatcher* watcher_ = nullptr;
     Instant wakeup_ = never;
     bool started_ = false;
     int outages_ = 1;

@@ -15,6 +15,8 @@ using namespace between_gateways;
 namespace {
 
 constexpr Duration review_gap = 50ms;
+/// A review waits this long at most for the courier's slices to end.
+constexpr Duration patience_with_the_courier = 5ms;
 constexpr Duration status_gap = review_gap;
 /// A relay's death is known this much later at most.
 constexpr Duration signs_of_life_gap = 2 * review_gap;
@@ -219,6 +221,7 @@ void Coordinator::merge(const Holding& told) {
     Holding& holding = view_.holdings[told.device];
     const Challenge before = holding.challenge;
     holding.merge(told);
+    acting_->courier.on_holding(told.device);
     stored_plan_.on_holding(told.device, holding.challenge != before);
 }
 
@@ -606,8 +609,8 @@ bool Coordinator::keeps_survey(Instant now) {
 
 void Coordinator::run(Instant now) {
     follow_epoch(now);
-    if (acting_) acting_->courier.run(now);
-    if (now < review_at_) return;
+    const bool courier_is_busy = acting_ && !acting_->courier.run(now);
+    if (now < review_at_ + (courier_is_busy ? patience_with_the_courier : 0s)) return;
     review_at_ = now + review_gap;
     follow_tuning(now);
     if (acting_ && now >= joining_.surveyed_at() && !std::exchange(acting_->surveyed, true)) {

@@ -29,8 +29,8 @@ struct Pace {
     double calm = 1;
     double full = 1;
 };
-/// By `Courier::Need`. While devices lack a plan that works, speed gains more than it costs. But full gateways have no
-/// room for a dead one's cell.
+/// By `DeliveryList::Need`. While devices lack a plan that works, speed gains more than it costs. But full gateways
+/// have no room for a dead one's cell.
 constexpr std::array<Pace, 5> paces{{{5, 1.25}, {5, 1.25}, {5, 0.25}, {1, 0.25}, {1, 0.25}}};
 /// Multiplies the pace of plans that only stand by, and so may never be needed.
 constexpr double standby_pace_in_an_alarm = 0.05;
@@ -41,13 +41,10 @@ constexpr std::size_t least_credit = 4;
 constexpr std::size_t most_credit = 16;
 /// Of a bypass's best channel. Parcels contend on any channel, and over a weaker link they only hold up the others.
 constexpr double bypass_margin_db = 9;
-/// In hops that have slots.
-constexpr std::size_t contended_hop = 2;
 constexpr int traffic_memory_cycles = 8;
 constexpr std::size_t most_backlog_for_a_radio = 8;
-
-/// `way` ends with the gateway.
-Address first_hop(Address device, const std::vector<Address>& way) { return way.size() > 1 ? way.end()[-2] : device; }
+/// A delivery that is put off takes no air, so nothing else limits how many are due at once.
+constexpr int most_served_in_a_turn = 32;
 
 }  // namespace
 
@@ -57,9 +54,8 @@ Courier::Courier(const PlantView& view, Joining& joining, std::size_t radios, st
       radios_(radios),
       timing_(view.hardware),
       random_(random_seed, number(view.time.epoch)),
-      traffic_(traffic_memory_cycles * timing_.cycle()) {}
-
-bool Courier::starts_here(const std::vector<Address>& way) const { return !way.empty() && way.back() == view_.self; }
+      traffic_(traffic_memory_cycles * timing_.cycle()),
+      list_(view) {}
 
 bool Courier::has_hop_key(Address device) const {
     return view_.has_a_plan(device) ||
@@ -69,29 +65,6 @@ bool Courier::has_hop_key(Address device) const {
            });
 }
 
-/// A cell that has done without its gateway hangs on a long and overloaded trunk. So that gateway, which has nothing
-/// else to do, delivers too, from the other end. It contends along the edition's links until it meets slots that lead
-/// on.
-std::vector<Address> Courier::way_from_idle_gateway(Instant now, Address device, Edition edition) const {
-    const auto planned_parent = [&](Address node) {
-        const Part* part = view_.deployment.find(edition, node);
-        return part != nullptr ? part->parent : std::nullopt;
-    };
-    const std::vector<Address> in_slots = view_.way_in_force(now, device);
-    std::vector<Address> best;
-    std::size_t least_cost = SIZE_MAX;
-    for (std::size_t slot_hops = 0; slot_hops < in_slots.size(); ++slot_hops) {
-        std::vector<Address> way = ancestors(slot_hops > 0 ? in_slots[slot_hops - 1] : device, planned_parent);
-        const std::size_t cost = slot_hops + contended_hop * way.size();
-        if (way.empty() || !view_.is_ready(way.back()) || view_.deployment.region_of(way.back()) || cost >= least_cost)
-            continue;
-        least_cost = cost;
-        way.insert(way.begin(), in_slots.begin(), in_slots.begin() + static_cast<std::ptrdiff_t>(slot_hops));
-        best = std::move(way);
-    }
-    return best;
-}
-
 /// A device that has lost its parent is reached through a neighbour that it sends to instead.
 std::optional<Address> Courier::live_parent(Instant now, Address node, std::optional<Address> parent) const {
     const auto is_dead = [&](Address relay) { return now >= view_.dead_since(relay); };
@@ -99,105 +72,61 @@ std::optional<Address> Courier::live_parent(Instant now, Address node, std::opti
     for (const Link& link : plan ? std::span(plan->links) : std::span<const Link>()) {
         std::vector<Address> onward = view_.way_in_force(now, link.neighbour);
         onward.insert(onward.begin(), link.neighbour);
-        if (link.use != Link::Use::down && link.neighbour != parent && starts_here(onward) &&
+        if (link.use != Link::Use::down && link.neighbour != parent && view_.starts_here(onward) &&
             std::ranges::none_of(onward, is_dead))
             return link.neighbour;
     }
     return parent;
 }
 
-/// The way that is in force has slots. An orphan is reached from its parent in the edition.
-std::vector<Address> Courier::way_to(Instant now, Address device, Edition edition, bool by_bypasses) const {
-    const auto planned_parent = [&](Address node) -> std::optional<Address> {
-        const Part* part = view_.deployment.find(edition, node);
-        return part != nullptr ? part->parent : std::nullopt;
-    };
+/// As `usual_way`, but round the relays that seem dead.
+std::vector<Address> Courier::way_by_bypasses(Instant now, Address device, Edition edition) const {
     if (!view_.deployment.region_of(view_.self)) {
-        if (std::vector<Address> way = way_from_idle_gateway(now, device, edition); starts_here(way)) return way;
+        if (std::vector<Address> way = way_from_idle_gateway(now, view_, device, edition); view_.starts_here(way))
+            return way;
     }
     return ancestors(device, [&](Address node) -> std::optional<Address> {
-        if (const auto bypass = bypasses_.find(node); by_bypasses && bypass != bypasses_.end()) return bypass->second;
+        if (const auto bypass = bypasses_.find(node); bypass != bypasses_.end()) return bypass->second;
         const std::vector<Address> way = view_.way_in_force(now, node);
-        const bool is_dead_end =
-            way.empty() || (by_bypasses && way.size() > 1 && view_.health.is_silent(now, way.front()));
-        const std::optional<Address> parent = is_dead_end ? planned_parent(node) : way.front();
-        return by_bypasses ? live_parent(now, node, parent) : parent;
+        const bool is_dead_end = way.empty() || (way.size() > 1 && view_.health.is_silent(now, way.front()));
+        return live_parent(now, node, is_dead_end ? view_.deployment.planned_parent(edition, node) : way.front());
     });
 }
 
-bool Courier::is_delivered(const Part& part, Need need) {
-    if (!view_.holds(part)) return false;
-    if (need == in_force) held_plans_[part.node] = part.assignment.plan;
-    return true;
+void Courier::reconsider(Instant now) {
+    list_.on_plans();
+    list_at_ = std::min(list_at_, now);
 }
 
-void Courier::list_deliveries(Instant now) {
+bool Courier::list_deliveries(Instant now) {
+    if (!is_listing_ && list_.empty()) bypasses_.clear();
+    is_listing_ = !list_.revise(now);
+    if (is_listing_) return false;
     list_at_ = never;
-    std::map<std::tuple<int, Address, PlanVersion>, Delivery> begun;
     due_at_ = now;
-    for (auto& [neighbour, branch] : branches_) {
-        for (int need = 0; need < needs; ++need) {
-            for (const Delivery& delivery : std::exchange(branch.queues.at(need), {}))
-                begun[{need, delivery.device, delivery.version}] = delivery;
-        }
-    }
-    if (begun.empty()) bypasses_.clear();
     const Part* own = view_.deployment.find(view_.self);
     if (own != nullptr && std::exchange(surge_edition_, own->edition()) != own->edition())
         surge_.on_new_plan(now,
                            std::ranges::any_of(view_.loads, [](const auto& load) { return load.second.has_an_alarm; }));
-    // It may be cut off from the gateways that have taken its devices over, and would take them back.
-    if (!view_.is_ready(view_.self)) return;
-    const auto list = [&](const Region& region, Need need) {
-        std::set<std::optional<Address>> relays;
-        for (const Address device : region.members.devices) {
-            if (const Part* part = view_.deployment.find(region.planned, device)) relays.insert(part->parent);
-        }
-        for (const Address device : region.members.devices) {
-            const Part* part = view_.deployment.find(region.planned, device);
-            if (part == nullptr || is_delivered(*part, need)) continue;
-            const std::vector<Address> way = way_to(now, device, region.planned, false);
-            if (!starts_here(way)) continue;
-            const bool is_shared = need == urgent && view_.deployment.region_of(view_.self) &&
-                                   !way_from_idle_gateway(now, device, region.planned).empty();
-            const Delivery fresh{now,        region.planned, is_shared,    !relays.contains(device),
-                                 way.size(), device,         part->version};
-            branches_[first_hop(device, way)].queues.at(need).insert(
-                begun.try_emplace({need, device, part->version}, fresh).first->second);
-        }
-    };
+    if (!view_.is_ready(view_.self)) return true;
     for (const Region& region : view_.deployment.layout().regions) {
-        list(region, in_force);
         const std::int64_t cycles_left = region.notice.start_cycle - view_.cycle_at(now);
         if (cycles_left > 0) list_at_ = std::min(list_at_, now + cycles_left * timing_.cycle());
     }
-    for (const Change& change : view_.deployment.layout().changes) {
-        if (change.kind == Change::Kind::comeback || !view_.deployment.layout().allows(change)) continue;
-        if (change.kind == Change::Kind::next && !view_.wants(change)) continue;
-        // The gateways that an annexed cell is to relieve only help, in case the idle one can't reach a device.
-        const bool is_urgent_here = change.is_urgent && !(change.annexes && view_.deployment.region_of(view_.self));
-        const Need need = !view_.wants(change) ? standing_by
-                          : change.absent      ? fallback
-                          : is_urgent_here     ? urgent
-                                               : next;
-        for (const Region& region : change.regions) list(region, need);
-    }
+    return true;
 }
 
 void Courier::on_asked(Instant now, Address device) {
     // Devices that restart together are listed together.
-    reconsider(now + timing_.cycle());
-    for (auto& [neighbour, branch] : branches_) {
-        std::set<Delivery>& queue = branch.queues[in_force];
-        const auto found = std::ranges::find(queue, device, &Delivery::device);
-        if (found == queue.end()) continue;
-        auto delivery = queue.extract(found);
-        Delivery& asked = delivery.value();
-        if (asked.due > now + retry_gap * timing_.cycle()) asked.due = now;
-        // The usual way and bypasses still take turns.
-        asked.tries = std::min(asked.tries, 2 - asked.tries % 2);
-        queue.insert(std::move(delivery));
-    }
+    list_at_ = std::min(list_at_, now + timing_.cycle());
+    std::optional<DeliveryList::Entry> entry = list_.find(device, in_force);
+    if (!entry) return;
+    list_.remove(*entry);
+    Delivery& asked = entry->delivery;
+    if (asked.due > now + retry_gap * timing_.cycle()) asked.due = now;
+    // The usual way and bypasses still take turns.
+    asked.tries = std::min(asked.tries, 2 - asked.tries % 2);
+    list_.put(*entry);
 }
 
 void Courier::on_traffic(Instant now, std::size_t body_bytes) {
@@ -221,15 +150,15 @@ std::vector<Address> Courier::choose_way(Instant now, const Part& part, int trie
             if (link.from == view_.self) return true;
             const Part* other = view_.deployment.find(part.edition(), link.from);
             if (other == nullptr || !view_.holds(*other)) return false;
-            const std::vector<Address> way = way_to(now, link.from, part.edition(), true);
-            return starts_here(way) && std::ranges::count(way, device) == 0;
+            const std::vector<Address> way = way_by_bypasses(now, link.from, part.edition());
+            return view_.starts_here(way) && std::ranges::count(way, device) == 0;
         });
         std::ranges::stable_sort(reached, std::greater(), &LinkReport::best);
         const auto choices = static_cast<std::uint32_t>(std::min<std::size_t>(reached.size(), tries));
         if (choices > 0) bypasses_[device] = reached[random_.below(choices)].from;
     }
-    std::vector<Address> way = way_to(now, device, part.edition(), true);
-    return starts_here(way) ? way : way_to(now, device, part.edition(), false);
+    std::vector<Address> way = way_by_bypasses(now, device, part.edition());
+    return view_.starts_here(way) ? way : usual_way(now, view_, device, part.edition());
 }
 
 Parcel Courier::seal(Instant now, Address device, const std::vector<Address>& way, const ParcelKey& key,
@@ -249,11 +178,12 @@ Few<Opening, most_openings> Courier::choose_openings(Address device, const std::
     std::vector<NodePlan> receivers;
     for (std::size_t hop = 0; hop < way.size(); ++hop) {
         const Address receiver = hop > 0 ? way[hop - 1] : device;
-        if (!view_.has_a_plan(receiver) || !held_plans_.contains(receiver)) continue;
+        const Buffer* held = list_.held_plan(receiver);
+        if (!view_.has_a_plan(receiver) || held == nullptr) continue;
         const std::optional<NodePlan> sender = plan_of(way[hop]);
         if (sender && view_.is_current(receiver) && std::ranges::count(sender->links, receiver, &Link::neighbour) > 0)
             continue;
-        std::optional<NodePlan> plan = decode_plan(held_plans_.at(receiver), receiver, most_radios, view_.hardware);
+        std::optional<NodePlan> plan = decode_plan(*held, receiver, most_radios, view_.hardware);
         const auto is_planned = [&](const Link& link) {
             return link.neighbour == receiver && link.use == Link::Use::down &&
                    std::ranges::all_of(link.windows, [&](const FarWindow& far) {
@@ -344,7 +274,7 @@ void Courier::load(Instant now, Branch& branch, const Part& part, Need need, int
     const auto openings = may_contend && 2 * way.size() < most_route_hops ? choose_openings(part.node, way)
                                                                           : Few<Opening, most_openings>();
     const std::size_t header_hops = Opening::as_hops * openings.size() + (may_contend ? 0 : 1);
-    const std::size_t contents = starts_here(way) ? content_room(part.node, way, header_hops) : 0;
+    const std::size_t contents = view_.starts_here(way) ? content_room(part.node, way, header_hops) : 0;
     const std::size_t room = PlanPiece::room(contents, bytes.size() <= PlanPiece::room(contents, true));
     if (!key || room == 0 || bytes.size() >> PlanPiece::size_bits != 0) return;
     branch.need = need;
@@ -373,7 +303,7 @@ void Courier::send_grant(Instant now, Address device, const Grant& grant) {
     const std::vector<Address> way = ancestors(
         device, [&](Address node) { return live_parent(now, node, view_.deployment.parent_at(node, cycle)); });
     const std::optional<ParcelKey> key = view_.key_of(device);
-    if (!key || !starts_here(way)) return;
+    if (!key || !view_.starts_here(way)) return;
     const auto openings =
         way != view_.way_in_force(now, device) ? choose_openings(device, way) : Few<Opening, most_openings>();
     if (PlanPiece::room(ParcelKey::room(way.size() - 1 + Opening::as_hops * openings.size())) == 0) return;
@@ -382,45 +312,46 @@ void Courier::send_grant(Instant now, Address device, const Grant& grant) {
     joining_.send(now, parcel);
 }
 
-Instant Courier::Branch::due_at(Need wanted) const {
-    const std::set<Delivery>& queue = queues.at(wanted);
+Instant Courier::Branch::due_at(Need wanted, const std::set<Delivery>& queue) const {
     if (!pieces.empty() && need == wanted) return rests_until;
     return queue.empty() ? never : std::max(queue.begin()->due, rests_until);
 }
 
 /// Pieces would pile up before that relay, and keep its own from it. One that has had several tries may be dead.
-bool Courier::awaits_relay(Instant now, const std::set<Delivery>& queue, Address device) const {
+bool Courier::awaits_relay(Instant now, Address neighbour, Address device) const {
     return std::ranges::any_of(view_.way_in_force(now, device), [&](Address relay) {
         if (relay == view_.self || view_.is_current(relay)) return false;
-        const auto delivery = std::ranges::find(queue, relay, &Delivery::device);
-        return delivery != queue.end() && delivery->tries <= tries_for_a_doubling;
+        const std::optional<DeliveryList::Entry> entry = list_.find(relay, in_force);
+        return entry && entry->neighbour == neighbour && entry->delivery.tries <= tries_for_a_doubling;
     });
 }
 
-void Courier::serve(Instant now, Branch& branch, Need need) {
+void Courier::serve(Instant now, Address neighbour, Need need) {
+    Branch& branch = branches_[neighbour];
     const bool is_beside_a_plan = !view_.deployment.layout().regions.empty();
     const double pace = paces.at(need).calm * std::pow(paces.at(need).full / paces.at(need).calm, fullness(now)) *
                         (need == standing_by ? std::pow(standby_pace_in_an_alarm, surge_.at(now)) : 1);
     if (branch.pieces.empty()) {
         if (is_beside_a_plan && !has_credit(now, branch)) return void(branch.rests_until = now + timing_.cycle() / 2);
-        std::set<Delivery>& queue = branch.queues.at(need);
-        Delivery delivery = queue.extract(queue.begin()).value();
+        DeliveryList::Entry entry{neighbour, need, *list_.by_neighbour().at(neighbour).at(need).begin()};
+        list_.remove(entry);
+        Delivery& delivery = entry.delivery;
         const Part* part = view_.deployment.find(delivery.edition, delivery.device);
-        if (part == nullptr || is_delivered(*part, need)) return;
-        if (need == in_force && awaits_relay(now, queue, delivery.device)) {
+        if (part == nullptr || list_.is_delivered(*part, need)) return;
+        if (need == in_force && awaits_relay(now, neighbour, delivery.device)) {
             delivery.due = now + 2 * timing_.cycle();
-            return void(queue.insert(delivery));
+            return list_.put(entry);
         }
         if (need == standing_by && is_beside_a_plan && !is_settled(now, delivery.device)) {
             delivery.due = now + retry_gap * timing_.cycle();
-            return void(queue.insert(delivery));
+            return list_.put(entry);
         }
         load(now, branch, *part, need, delivery.tries);
         // A dead relay asks for its part when it is back.
         if (now >= view_.dead_since(part->node)) delivery.tries = std::max(delivery.tries, tries_of_the_dead);
         const int doublings = std::min(delivery.tries++ / tries_for_a_doubling, most_retry_doublings);
         delivery.due = now + (retry_gap << doublings) * timing_.cycle() * (need > fallback && is_beside_a_plan ? 3 : 1);
-        queue.insert(delivery);
+        list_.put(entry);
         if (branch.pieces.empty()) return;
         if (is_beside_a_plan) {
             branch.flights.push_back(
@@ -442,24 +373,30 @@ void Courier::serve(Instant now, Branch& branch, Need need) {
     branch.rests_until = now + scaled(slot, 1 / (pace * branch_share));
 }
 
-void Courier::run(Instant now) {
-    if (now >= list_at_) list_deliveries(now);
-    while (now >= std::max(due_at_, rests_until_)) {
-        if (joining_.backlog() > most_backlog_for_a_radio * radios_)
-            return void(rests_until_ = now + timing_.cycle() / 3);
-        Branch* chosen = nullptr;
+bool Courier::run(Instant now) {
+    if (now >= list_at_ && !list_deliveries(now)) return false;
+    for (int served = 0; now >= std::max(due_at_, rests_until_); ++served) {
+        if (served == most_served_in_a_turn) return false;
+        if (joining_.backlog() > most_backlog_for_a_radio * radios_) {
+            rests_until_ = now + timing_.cycle() / 3;
+            break;
+        }
+        std::optional<Address> chosen;
         // The branch with the most to do takes longest, so it goes first.
         std::pair<Need, std::ptrdiff_t> order{needs, 0};
         due_at_ = never;
-        for (auto& [neighbour, branch] : branches_) {
+        for (const auto& [neighbour, queues] : list_.by_neighbour()) {
+            const Branch& branch = branches_[neighbour];
             for (const Need need : {in_force, urgent, fallback, next, standing_by}) {
-                due_at_ = std::min(due_at_, branch.due_at(need));
-                const std::pair own{need, -std::ssize(branch.queues.at(need))};
-                if (now >= branch.due_at(need) && own < order) std::tie(chosen, order) = std::pair(&branch, own);
+                const Instant due = branch.due_at(need, queues.at(need));
+                due_at_ = std::min(due_at_, due);
+                const std::pair own{need, -std::ssize(queues.at(need))};
+                if (now >= due && own < order) std::tie(chosen, order) = std::pair(neighbour, own);
             }
         }
-        if (chosen != nullptr) serve(now, *chosen, order.first);
+        if (chosen) serve(now, *chosen, order.first);
     }
+    return true;
 }
 
 Instant Courier::next_wakeup() const { return std::min(list_at_, std::max(due_at_, rests_until_)); }

@@ -2,11 +2,10 @@
 
 #include <deque>
 #include <map>
-#include <set>
 
 #include "punctual/core/fading_rate.hpp"
 #include "punctual/core/random.hpp"
-#include "punctual/mesh/manage/plant_view.hpp"
+#include "punctual/mesh/manage/delivery_list.hpp"
 #include "punctual/mesh/manage/surge.hpp"
 
 namespace punctual::mesh {
@@ -16,8 +15,10 @@ class Courier {
 public:
     Courier(const PlantView& view, Joining& joining, std::size_t radios, std::uint64_t random_seed);
 
-    /// The plans have changed, or the gateways that are ready, or a device has lost what it held.
-    void reconsider(Instant now) { list_at_ = std::min(list_at_, now); }
+    /// The plans have changed, or the gateways that are ready.
+    void reconsider(Instant now);
+    /// Call it whenever the device's `Holding` changes.
+    void on_holding(Address device) { list_.on_holding(device); }
     /// It is alive and still lacks its part, so the next try need not wait long.
     void on_asked(Instant now, Address device);
     /// The gateway has received a data frame, or is to send a command. The more there are, the less air is left for
@@ -27,24 +28,14 @@ public:
     [[nodiscard]] bool is_full(Instant now) const { return fullness(now) > 0.5; }
     [[nodiscard]] bool has_an_alarm(Instant now) const { return surge_.at(now) > 0.5; }
     void send_grant(Instant now, Address device, const Grant& grant);
-    void run(Instant now);
+    /// Does a bounded amount of work. Returns false if more is due at once.
+    bool run(Instant now);
     [[nodiscard]] Instant next_wakeup() const;
 
 private:
-    /// In the order in which they are served. A `fallback` is the standby plan of a gateway that has died.
-    enum Need : std::uint8_t { in_force, urgent, fallback, next, standing_by, needs };
-    struct Delivery {
-        Instant due;
-        Edition edition = 0;
-        bool is_shared = false;  ///< An idle gateway delivers it too, and may well be done before its turn here.
-        bool is_leaf = false;    ///< Relays go first, since a plan is of no use to a device before its parent has one.
-        std::size_t depth = 0;
-        Address device{};
-        PlanVersion version = 0;
-        int tries = 0;
-
-        auto operator<=>(const Delivery&) const = default;
-    };
+    using Need = DeliveryList::Need;
+    using Delivery = DeliveryList::Delivery;
+    using enum DeliveryList::Need;
     /// A part that has been sent, and is neither confirmed nor given up.
     struct Flight {
         Edition edition = 0;
@@ -54,7 +45,6 @@ private:
     };
     /// What goes through one of the gateway's neighbours.
     struct Branch {
-        std::array<std::set<Delivery>, needs> queues;
         std::deque<Parcel> pieces;  ///< The rest of the part that is being sent.
         Need need = in_force;       ///< Of that part.
         std::vector<Flight> flights;
@@ -62,13 +52,13 @@ private:
         std::size_t credit = 8;
         Instant rests_until = Instant::min();
 
-        [[nodiscard]] Instant due_at(Need wanted) const;
+        [[nodiscard]] Instant due_at(Need wanted, const std::set<Delivery>& queue) const;
     };
 
-    bool is_delivered(const Part& part, Need need);
-    void list_deliveries(Instant now);
-    [[nodiscard]] bool awaits_relay(Instant now, const std::set<Delivery>& queue, Address device) const;
-    void serve(Instant now, Branch& branch, Need need);
+    /// Returns whether the list is up to date.
+    bool list_deliveries(Instant now);
+    [[nodiscard]] bool awaits_relay(Instant now, Address neighbour, Address device) const;
+    void serve(Instant now, Address neighbour, Need need);
     void load(Instant now, Branch& branch, const Part& part, Need need, int tries);
     [[nodiscard]] std::optional<NodePlan> plan_of(Address node) const;
     [[nodiscard]] std::size_t content_room(Address device, const std::vector<Address>& way,
@@ -78,13 +68,10 @@ private:
     [[nodiscard]] bool is_settled(Instant now, Address device) const;
     std::vector<Address> choose_way(Instant now, const Part& part, int tries);
     [[nodiscard]] std::optional<Address> live_parent(Instant now, Address node, std::optional<Address> parent) const;
-    [[nodiscard]] std::vector<Address> way_to(Instant now, Address device, Edition edition, bool by_bypasses) const;
-    /// Empty if no gateway without a cell has one.
-    [[nodiscard]] std::vector<Address> way_from_idle_gateway(Instant now, Address device, Edition edition) const;
+    [[nodiscard]] std::vector<Address> way_by_bypasses(Instant now, Address device, Edition edition) const;
     /// From 0 in light traffic to 1.
     [[nodiscard]] double fullness(Instant now) const;
     [[nodiscard]] bool has_hop_key(Address device) const;
-    [[nodiscard]] bool starts_here(const std::vector<Address>& way) const;
     [[nodiscard]] Parcel seal(Instant now, Address device, const std::vector<Address>& way, const ParcelKey& key,
                               const ToDevice& contents) const;
 
@@ -96,10 +83,11 @@ private:
     FadingRate traffic_;  ///< How many radios' time it takes.
     Surge surge_;
     Edition surge_edition_ = 0;
+    DeliveryList list_;
+    bool is_listing_ = false;
     std::map<Address, Branch> branches_;
     /// The neighbour through which a device was last tried in place of its parent. Those behind it go that way too.
     std::map<Address, Address> bypasses_;
-    std::map<Address, Buffer> held_plans_;  ///< The last part in force that each device was seen to hold.
     Instant list_at_ = never;
     Instant due_at_ = never;
     Instant rests_until_ = Instant::min();

@@ -122,17 +122,24 @@ void Deployment::merge(const PlanUpdate& update) {
     if (contests_key) contested_key_ = layout_.hop_key.key;
     for (const Part& part : update.parts) {
         const auto edition = editions_.find(part.edition());
-        if (edition == editions_.end()) continue;
-        Part& kept = edition->second.try_emplace(part.node, part).first->second;
-        if (part.version > kept.version) kept = part;
+        if (edition != editions_.end()) edition->second.merge(part);
     }
+}
+
+void Deployment::Parts::merge(const Part& part) {
+    const auto [place, is_new] = by_node.try_emplace(part.node);
+    Part& kept = place->second;
+    if (!is_new && part.version <= kept.version) return;
+    if (kept.parent) std::erase(children[*kept.parent], part.node);
+    if (part.parent) children[*part.parent].push_back(part.node);
+    kept = part;
 }
 
 std::vector<PlanUpdate> Deployment::whole() const {
     std::vector<PlanUpdate> updates{{layout_}};
     std::size_t bytes = 0;
     for (const auto& [edition, parts] : editions_) {
-        for (const auto& [node, part] : std::map(parts.begin(), parts.end())) {
+        for (const auto& [node, part] : std::map(parts.by_node.begin(), parts.by_node.end())) {
             bytes += sizeof part + part.assignment.plan.size();
             if (bytes > most_update_bytes * updates.size()) updates.push_back({layout_});
             updates.back().parts.push_back(part);
@@ -144,8 +151,21 @@ std::vector<PlanUpdate> Deployment::whole() const {
 const Part* Deployment::find(Edition edition, Address node) const {
     const auto parts = editions_.find(edition);
     if (parts == editions_.end()) return nullptr;
-    const auto found = parts->second.find(node);
-    return found != parts->second.end() ? &found->second : nullptr;
+    const auto found = parts->second.by_node.find(node);
+    return found != parts->second.by_node.end() ? &found->second : nullptr;
+}
+
+std::optional<Address> Deployment::planned_parent(Edition edition, Address node) const {
+    const Part* part = find(edition, node);
+    return part != nullptr ? part->parent : std::nullopt;
+}
+
+bool Deployment::is_relay(const Region& region, Address node) const {
+    const auto parts = editions_.find(region.planned);
+    if (parts == editions_.end()) return false;
+    const auto children = parts->second.children.find(node);
+    return children != parts->second.children.end() &&
+           std::ranges::any_of(children->second, [&](Address child) { return region.members.contains(child); });
 }
 
 const Part* Deployment::find(Address node) const {
@@ -165,12 +185,13 @@ std::optional<Address> Deployment::parent_at(Address node, std::int64_t cycle) c
         const auto former = former_parents_.find(node);
         return former != former_parents_.end() ? former->second : std::nullopt;
     }
-    const Part* part = find(layout_.regions[*place].planned, node);
-    return part != nullptr ? part->parent : std::nullopt;
+    return planned_parent(layout_.regions[*place].planned, node);
 }
 
 std::vector<Address> ancestors(Address node, const std::function<std::optional<Address>(Address)>& parent_of) {
+    constexpr std::size_t usual_hops = 12;
     std::vector<Address> above;
+    above.reserve(usual_hops);
     for (std::optional<Address> next = parent_of(node); next; next = parent_of(*next)) {
         if (above.size() > most_route_hops) return {};
         above.push_back(*next);

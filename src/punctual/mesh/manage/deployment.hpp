@@ -121,9 +121,6 @@ struct PlanUpdate {
 /// gateways that have had the same updates agree, and any of them can carry on.
 class Deployment {
 public:
-    /// Each review looks every device up.
-    using Parts = std::unordered_map<Address, Part>;
-
     void merge(const PlanUpdate& update);
     /// In updates that are each small enough for a message.
     [[nodiscard]] std::vector<PlanUpdate> whole() const;
@@ -134,6 +131,9 @@ public:
     /// Whether the other side of a dispute had another hop key. A device that left this one for it never comes back.
     [[nodiscard]] bool has_contested_key() const { return contested_key_ == layout_.hop_key.key; }
     [[nodiscard]] const Part* find(Edition edition, Address node) const;
+    [[nodiscard]] std::optional<Address> planned_parent(Edition edition, Address node) const;
+    /// Whether the region's plan makes the node the parent of one of the region's devices.
+    [[nodiscard]] bool is_relay(const Region& region, Address node) const;
 
     // These tell of the regions in force.
 
@@ -144,6 +144,13 @@ public:
     [[nodiscard]] std::optional<Address> parent_at(Address node, std::int64_t cycle) const;
 
 private:
+    struct Parts {
+        std::unordered_map<Address, Part> by_node;
+        std::unordered_map<Address, std::vector<Address>> children;
+
+        void merge(const Part& part);
+    };
+
     void set_layout(const Layout& layout);
 
     Layout layout_;

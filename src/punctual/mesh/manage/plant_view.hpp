@@ -109,6 +109,7 @@ struct PlantView {
     [[nodiscard]] bool wants(const Change& change) const;
     /// Whether a whole plan is on its way to the devices. No other is begun meanwhile, unless the gateways change.
     [[nodiscard]] bool is_changing() const;
+    [[nodiscard]] bool starts_here(const std::vector<Address>& way) const { return !way.empty() && way.back() == self; }
     /// As `ancestors`. Empty for an orphan: a device whose plan leads to no gateway that is ready.
     [[nodiscard]] std::vector<Address> way_in_force(Instant now, Address device) const;
 };
