@@ -1,21 +1,13 @@
-# A controller that ended while two gateways were off made history warn for good
+# History warned of the wrong seconds of a controller's commands, and for good
 
-Found by a tester, a model, on real processes. **Open. A fix for a killed controller, 5f265dbc, was undone.**
+Found by testers, who are models, on real processes.
 
-**How it showed.** Two gateways of three were killed, and the controller ended 8 s later. After their return history had all 66 commands, but said that some might be missing.
+**How it showed.** Two gateways of three were killed, and the controller ended 8 s later. After their return history had all 66 commands, but said that some might be missing, and named the controller's end and not the crash. A cut that had healed left such a warning too.
 
-**Cause.** A gateway that starts with a controller's valves in its note counted as having failed with that controller, however long the others had gone on hearing it.
+**Cause.** The gateways did not know how far a controller had written its rows, so they guessed from who had failed. And a stored warning could not be taken back.
 
-**The fix that was tried.** Each failure has a time. It does not count if a gateway that has not failed, and that answers, heard the controller more than 4 s later.
-Comparing with the last time at which any gateway heard it would be wrong: if the last gateway fails with the controller, it alone had the last commands.
+**A fix that failed.** 5f265dbc did not count a failure if a survivor had heard the controller more than 4 s later. That took away the only warning of [a real loss](lone-gateway-forgets-carried-commands.md), and was undone: to be heard is not to have written.
 
-**Why it was undone.** The next tester killed the valve together with the two gateways, and the controller 8 s later. In 4 of 6 runs history lacked the valve's last obeyed command, and with that fix it gave no warning. 0.4.0 has that silent loss too.
-By reading, the survivor forgets its copy after D + 3 s because it still hears the issuer, whose row waits behind a batch that a lone gateway never answers. A gateway that is alone should keep its carried commands. That is not built, and the loss has no test of its own.
-The warning that is back covers the controller's end, and not the crash, so a narrow query can still miss it.
+**Fix.** A controller [says at each beat how far it has written](../carried-commands.md#the-controllers-word). A warning runs from there to 2 s after the last failure, is not stored if that word has passed the failures, and is withdrawn if it passes them later.
 
-**What the fix left.** The survivor forgets a controller 6 s after an orderly stop, and then can't speak for it. Two remedies were considered and not built:
-
-- Taking a peer's ignorance as proof would drop a true warning if that peer had been split off since before the controller started.
-- Keeping the controller in the survivor's pongs would make the returning gateways write `degraded` after its `closed`. So pongs need a new field for controllers that have left in order.
-
-**Test.** In `CarriedCommand`: `IsWarnedOfIfTheLastGatewayFailsWithItsControllerLongAfterTheOthers`, and two that are expected to fail: `KnownIssueIsDoubtedForGatewaysThatFailedLongBeforeItsController` and `KnownIssueIsDoubtedIfItsControllerLeftWhileTwoGatewaysWereOff`.
+**Test.** In `CarriedCommand`: `IsNotDoubtedForGatewaysThatFailedLongBeforeItsController`, `IsNotDoubtedIfItsControllerLeftWhileTwoGatewaysWereOff`, `IsNoLongerWarnedOfOnceSuchACutHasHealed`, and, for the warnings that must stay, `IsDoubtedAtTheGatewaysFailureIfItsControllerNeverWroteThoseRows` and `IsStillWarnedOfAfterSuchACutWhileItsControllerHasNotWritten`. The fixture's client now gives that word, as a controller does. `RowWindow.LeavesOutJustTheWarningThatHasBeenWithdrawn` covers exports.

@@ -682,7 +682,8 @@ TEST(Notes, AreAllLeftWithAGatewayThatConfirmsNoneOnceTheControllerWindsUp) {
         writer.add({.flow = valve, .kind = RowKind::command, .serial = serial});
         writer.flush(now, links);
     }
-    EXPECT_EQ(gateway.rows, 1);
+    // No more batches than that go unanswered.
+    EXPECT_EQ(gateway.rows, 64);
     writer.wind_up();
     writer.flush(now, links);
     EXPECT_EQ(gateway.rows, 100);

@@ -29,6 +29,24 @@ TEST(RowWindow, GivesASilenceOnceThoughTwoGatewaysWroteItWithOneSerial) {
     EXPECT_EQ(page.rows.back().code, number(FlowState::degraded));
 }
 
+TEST(RowWindow, LeavesOutJustTheWarningThatHasBeenWithdrawn) {
+    const HistoryScan scan{.kind = RowKind::command};
+    const Directory lists;
+    const NumberSet valves;
+    GivenCommands given_commands;
+    RowWindow window(scan, lists, valves, given_commands);
+    const HistoryRow withdrawn = wire::dropped_row({}, RowKind::command, {UtcTime(10s), UtcTime(14s)});
+    const HistoryRow standing = wire::dropped_row({}, RowKind::command, {UtcTime(11s), UtcTime(13s)});
+    for (const HistoryRow& row : {withdrawn, standing, wire::withdrawal_of(withdrawn)})
+        window.add(row, RowWindow::Standing::due);
+
+    HistoryPage page;
+    window.take(UtcTime(60s), UtcTime(60s), page);
+    ASSERT_EQ(page.gaps.size(), 1U);
+    EXPECT_EQ(page.gaps[0].span.from, UtcTime(11s));
+    EXPECT_EQ(page.gaps[0].span.to, UtcTime(13s));
+}
+
 TEST(RowWindow, GivesACommandWhoseReceiptsHaveTwoDoubtfulDatesFarApart) {
     const HistoryScan scan;
     const Directory lists;

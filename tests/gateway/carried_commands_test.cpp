@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "gateway/cluster.hpp"
-#include "support/known_issue.hpp"
 
 namespace punctual::testing {
 namespace {
@@ -13,6 +12,9 @@ using ::testing::IsEmpty;
 class CarriedCommand : public ::testing::Test {
 protected:
     CarriedCommand() {
+        cluster.after_client_beat = [this](std::size_t gateway) {
+            cluster.send(gateway, wire::CommandsWritten{std::min(cluster.now() - 200ms, unwritten_from), unanswered});
+        };
         stand(wire::Stance::holds);
         cluster.run_for(5s);
         sent_at = cluster.utc();
@@ -58,6 +60,8 @@ protected:
     static constexpr std::array<std::size_t, 3> all{0, 1, 2};
     Cluster cluster{3};
     UtcTime sent_at;
+    Instant unwritten_from = never;
+    std::vector<wire::CommandsWritten::Unanswered> unanswered;
 };
 
 TEST_F(CarriedCommand, IsForgottenIfItsControllerLives) {
@@ -67,6 +71,21 @@ TEST_F(CarriedCommand, IsForgottenIfItsControllerLives) {
         for (const auto& [name, note] : cluster[gateway].disk.notes)
             EXPECT_FALSE(name.starts_with("carried/") && !note.empty());
     }
+}
+
+TEST_F(CarriedCommand, IsStoredIfItsControllerLivesButNeverWritesItsRow) {
+    unwritten_from = cluster.now() - 10ms;
+    cluster.run_for(9s);
+    EXPECT_THAT(stored_at(1), ElementsAre("controller"));
+}
+
+TEST_F(CarriedCommand, IsKeptByALoneGatewayThatLacksTheBatchWithItsRow) {
+    unanswered = {{1, cluster.now() - 10ms}};
+    cluster.run_for(1ms);
+    for (const std::size_t gateway : {0, 2}) cluster.power_off(gateway);
+    cluster.run_for(6s);
+    crash_with({0, 2});
+    EXPECT_THAT(stored_at(1), ElementsAre("controller"));
 }
 
 TEST_F(CarriedCommand, IsStoredWithoutAWarningIfItsControllerCrashesWithItsGateway) {
@@ -104,15 +123,34 @@ TEST_F(CarriedCommand, ThatABlackoutTakesIsWarnedOfThoughItsControllerWasOncePau
     EXPECT_TRUE(warns(1));
 }
 
-TEST_F(CarriedCommand, KnownIssueIsDoubtedForGatewaysThatFailedLongBeforeItsController) {
+TEST_F(CarriedCommand, IsNotDoubtedForGatewaysThatFailedLongBeforeItsController) {
     for (const std::size_t gateway : {1, 2}) cluster.power_off(gateway);
     cluster.run_for(8s);
     sent_at = cluster.utc();
     crash_with({1, 2});
-    expect_known_issue(warns(0) || warns(1), {.right = false, .at_worst = true});
+    for (const std::size_t gateway : {0, 1}) EXPECT_FALSE(warns(gateway) || warns(gateway, -8s));
 }
 
-TEST_F(CarriedCommand, KnownIssueIsDoubtedIfItsControllerLeftWhileTwoGatewaysWereOff) {
+TEST_F(CarriedCommand, IsDoubtedAtTheGatewaysFailureIfItsControllerNeverWroteThoseRows) {
+    unwritten_from = cluster.now() - 10ms;
+    for (const std::size_t gateway : {0, 2}) cluster.power_off(gateway);
+    cluster.run_for(8s);
+    crash_with({0, 2});
+    EXPECT_TRUE(warns(1));
+    EXPECT_FALSE(warns(1, 8s));
+}
+
+TEST_F(CarriedCommand, IsDoubtedAfterABlackoutIfItsControllerIsHeardAgainButEndsBeforeItHasWritten) {
+    unwritten_from = cluster.now() - 10ms;
+    for (const std::size_t gateway : all) cluster.power_off(gateway);
+    cluster.run_for(8s);
+    for (const std::size_t gateway : all) cluster.start(gateway);
+    cluster.run_for(1s);
+    crash_with({});
+    EXPECT_TRUE(warns(1));
+}
+
+TEST_F(CarriedCommand, IsNotDoubtedIfItsControllerLeftWhileTwoGatewaysWereOff) {
     for (const std::size_t gateway : {1, 2}) cluster.power_off(gateway);
     cluster.run_for(8s);
     cluster.send(0, wire::Interests{{{valve, wire::Stance::none, 1}}});
@@ -120,7 +158,7 @@ TEST_F(CarriedCommand, KnownIssueIsDoubtedIfItsControllerLeftWhileTwoGatewaysWer
     cut_the_client_off();
     cluster.run_for(8s);
     crash_with({1, 2});
-    expect_known_issue(warns(1), {.right = false, .at_worst = true});
+    EXPECT_FALSE(warns(1));
 }
 
 TEST_F(CarriedCommand, IsWarnedOfIfTheLastGatewayFailsWithItsControllerLongAfterTheOthers) {
@@ -154,12 +192,33 @@ TEST_F(CarriedCommand, IsWarnedOfIfItsGatewayIsCutOffLongAfterThePeersLostItsCon
     EXPECT_TRUE(warns(1));
 }
 
-TEST_F(CarriedCommand, KnownIssueIsStillWarnedOfOnceSuchACutHasHealed) {
+TEST_F(CarriedCommand, IsNoLongerWarnedOfOnceSuchACutHasHealed) {
     cluster.partition({0, cluster.client()});
     cluster.run_for(10s);
     cluster.partition({});
     cluster.run_for(30s);
-    expect_known_issue(warns(1), {.right = false, .at_worst = true});
+    for (const std::size_t gateway : all) EXPECT_FALSE(warns(gateway));
+}
+
+TEST_F(CarriedCommand, IsNoLongerWarnedOfThoughThoseThatWarnedHaveRestartedSince) {
+    cluster.partition({0, cluster.client()});
+    cluster.run_for(10s);
+    for (const std::size_t gateway : {1, 2}) {
+        cluster.power_off(gateway);
+        cluster.start(gateway);
+    }
+    cluster.partition({});
+    cluster.run_for(10s);
+    for (const std::size_t gateway : all) EXPECT_FALSE(warns(gateway));
+}
+
+TEST_F(CarriedCommand, IsStillWarnedOfAfterSuchACutWhileItsControllerHasNotWritten) {
+    unwritten_from = cluster.now() - 10ms;
+    cluster.partition({0, cluster.client()});
+    cluster.run_for(10s);
+    cluster.partition({});
+    cluster.run_for(30s);
+    EXPECT_TRUE(warns(1));
 }
 
 TEST_F(CarriedCommand, OutlastsAnOrderlyStopOfAllGatewaysWithoutAWarning) {

@@ -253,7 +253,9 @@ void Cluster::propose(std::size_t gateway, const Directory& lists) {
 
 void Cluster::beat() {
     for (const auto& [gateway, clock] : clocks_) {
-        if (!client_stopped) send(gateway, clock.beat(now_));
+        if (client_stopped) break;
+        send(gateway, clock.beat(now_));
+        if (after_client_beat) after_client_beat(gateway);
     }
     after(beat_period, [this] { beat(); });
 }

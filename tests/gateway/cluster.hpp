@@ -153,6 +153,7 @@ public:
     Directory directory;
     Duration wire_delay = 300us;
     bool client_stopped = false;
+    std::function<void(std::size_t gateway)> after_client_beat;
     std::map<Serial, Instant> heard;
     std::vector<Handover> handovers;
     std::vector<Proof> proofs;

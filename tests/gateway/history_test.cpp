@@ -233,6 +233,9 @@ TEST(History, HasTheLastCommandsOfAClientThatFallsSilent) {
     const auto command = [&](Serial serial) {
         cluster.send(0, wire::Command{valve, serial, {1, 2, 3, 4, 5}, cluster[0].now() + 60ms, true});
     };
+    cluster.after_client_beat = [&](std::size_t gateway) {
+        cluster.send(gateway, wire::CommandsWritten{cluster.now() - 1s});
+    };
     command(1);
     cluster.run_for(5s);
     command(2);

@@ -525,6 +525,10 @@ void Controller::Logic::beat() {
     around.grants.flush(around.gateways);
     send_statuses();
     around.notes.flush(around.now, around.gateways);
+    Instant unsettled_from = around.now;
+    for (const control::ValveFlow* valve : flows.valves())
+        unsettled_from = std::min(unsettled_from, valve->unsettled_from());
+    around.notes.tell_written(unsettled_from, around.gateways);
 }
 
 bool Controller::Logic::watch_majority() {

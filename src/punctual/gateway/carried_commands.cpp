@@ -8,6 +8,8 @@ namespace {
 
 // From a command's outcome until its row is stored, if the first two gateways that are asked fail.
 constexpr Duration writing_time = 2s;
+// By then a controller has the outcome of every command that is as old, whatever its deadline.
+constexpr Duration longest_outcome = 5s + timing::receipt_wait;
 // That many still fit a batch.
 constexpr std::size_t full_page = 4096;
 constexpr const char* page_prefix = "carried/";
@@ -23,14 +25,19 @@ CarriedCommands::CarriedCommands(const Notes& notes, const Ports& ports) : ports
     }
 }
 
-void CarriedCommands::add(Instant now, std::uint64_t controller, const FlowSpec& flow, wire::HistoryRow row) {
-    wire::CarriedCommand command{controller, flow.deadline + timing::receipt_wait, std::move(row)};
+void CarriedCommands::add(Instant now, const Clients::Client& issuer, const FlowSpec& flow, wire::HistoryRow row) {
+    wire::CarriedCommand command{issuer.hello ? issuer.hello->controller : 0, flow.deadline + timing::receipt_wait,
+                                 std::move(row), issuer.clock.latest_there(now)};
     send_to_peers(now, command);
     add_copy(now, std::move(command));
 }
 
 void CarriedCommands::add_copy(Instant now, wire::CarriedCommand command) {
-    new_page_.push_back({command.controller, now + command.outcome_within + writing_time, std::move(command.row)});
+    new_page_.push_back({.controller = command.controller,
+                         .sent_by = command.sent_by,
+                         .forget_at = now + command.outcome_within + writing_time,
+                         .store_at = now + longest_outcome + writing_time,
+                         .row = std::move(command.row)});
     if (new_page_.size() == full_page) save_new_page();
 }
 
@@ -68,17 +75,24 @@ void CarriedCommands::tick(Instant now) {
     });
     if (!new_page_.empty()) save_new_page();
 
-    std::map<std::optional<std::uint64_t>, Instant> heard;
+    std::map<std::optional<std::uint64_t>, Instant> written;
     for (const Clients::Client& client : ports_.clients.all()) {
-        if (client.listens(now)) heard[client.hello->controller] = client.heard_at;
+        if (client.listens(now)) written[client.hello->controller] = client.written_before;
     }
     for (auto& [name, page] : pages_) {
         std::vector<wire::HistoryRow> orphans;
-        std::erase_if(page, [&](const Carried& command) {
-            const auto issuer = heard.find(command.controller);
-            if (issuer == heard.end()) orphans.push_back(command.row);
-            return issuer == heard.end() || command.forget_at < issuer->second;
-        });
+        for (Carried& command : page) {
+            if (command.has_row) continue;
+            const auto issuer = written.find(command.controller);
+            if (issuer != written.end() && command.sent_by && *command.sent_by < issuer->second) {
+                // Until then this gateway's disk may prove to have failed to take the row.
+                command.has_row = now >= command.forget_at;
+            } else if (issuer == written.end() || now >= command.store_at) {
+                command.has_row = true;
+                orphans.push_back(command.row);
+            }
+        }
+        std::erase_if(page, [now](const Carried& command) { return command.has_row && now >= command.forget_at; });
         ports_.replicator.add(now, orphans, {});
     }
 }

@@ -9,8 +9,9 @@ namespace punctual {
 
 /// A controller writes a command's row only once it knows the outcome, and may be killed or cut off before then, with
 /// or without the gateway that carried the command. So that gateway first sends a copy to two peers, and waits for
-/// neither. All three note it on their disks at their next beat, and forget it once the controller has had time to
-/// write the row. They store it in history only if the controller falls silent, or if they find the note at a start.
+/// neither. All three note it on their disks at their next beat, and forget it once the controller has said that the
+/// row is written. They store it in history only if the controller falls silent or is too long about that, or if they
+/// find the note at a start.
 /// See journal/carried-commands.md.
 class CarriedCommands {
 public:
@@ -25,7 +26,7 @@ public:
     CarriedCommands(const Notes& notes, const Ports& ports);
 
     /// Call it before the command goes to the mesh.
-    void add(Instant now, std::uint64_t controller, const FlowSpec& flow, wire::HistoryRow row);
+    void add(Instant now, const Clients::Client& issuer, const FlowSpec& flow, wire::HistoryRow row);
     void add_copy(Instant now, wire::CarriedCommand command);
     /// Call it at each beat, and before the disk is closed.
     void tick(Instant now);
@@ -33,7 +34,10 @@ public:
 private:
     struct Carried {
         std::optional<std::uint64_t> controller;  ///< As in its `Hello`. None if the command is from before this start.
-        Instant forget_at;
+        std::optional<Instant> sent_by;           ///< On that controller's clock.
+        Instant forget_at = Instant::min();       ///< At the earliest.
+        Instant store_at;                         ///< Unless its controller has written its row by then.
+        bool has_row = false;                     ///< In history.
         wire::HistoryRow row;
     };
     using Page = std::vector<Carried>;

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "punctual/gateway/history_search.hpp"
@@ -32,7 +33,10 @@ public:
         bool saving = false;  ///< By its last word, it sends this gateway each of its checkpoints.
         bool behind = false;  ///< It has yet to get what came while its link was down.
         bool has_routes = false;
-        bool lacks_valves = false;  ///< It may not know where its valves stand.
+        bool lacks_valves = false;            ///< It may not know where its valves stand.
+        std::set<std::uint64_t> notes_taken;  ///< Its last batches that went to this gateway's disk.
+        /// On its own clock. The rows of its earlier commands are on two disks, or on this gateway's.
+        Instant written_before = Instant::min();
 
         /// A client that has stopped is sent nothing but pulses: all else would be stale when it went on.
         [[nodiscard]] bool listens(Instant now) const { return hello && now - heard_at <= 1s && clock.fresh(now); }

@@ -27,6 +27,7 @@ bool is_wanted(const wire::HistoryRequest& request, wire::RowKind kind) {
 }
 
 bool bears_on(const wire::HistoryRequest& request, wire::RowKind dropped) {
+    if (dropped == wire::RowKind::dropped) return true;
     return dropped == request.kind || (dropped == wire::RowKind::fail_safe && dropped == request.with_changes);
 }
 
@@ -123,7 +124,7 @@ void HistorySearch::take(const BatchLog::Extent& extent, const std::vector<wire:
             const wire::TimeSpan times{at, at + row.uncertainty};
             if (row.kind == wire::RowKind::dropped && times.overlaps(span()) &&
                 bears_on(request, wire::RowKind{row.code}))
-                take_dropped(row.whole(batch));
+                dropped_.emplace(at, row.whole(batch));
             if (row.kind == request.with_changes && times.overlaps(read_for(request))) take_change(row.whole(batch));
             if (!is_wanted(request, row.kind) || !times.overlaps(searched(request))) return;
             const auto [lowest, highest] = range.value_or(std::pair{row.serial, row.serial});
@@ -134,11 +135,17 @@ void HistorySearch::take(const BatchLog::Extent& extent, const std::vector<wire:
     survey_[extent.from] = {extent.to, range};
 }
 
-void HistorySearch::take_dropped(const wire::HistoryRow& row) {
-    wire::HistoryRow& all = dropped_.try_emplace({row.code, row.text}, row).first->second;
-    const UtcTime end = std::max(all.at + all.uncertainty, row.at + row.uncertainty);
-    all.at = std::min(all.at, row.at);
-    all.uncertainty = end - all.at;
+void HistorySearch::add_dropped_rows() {
+    std::map<std::pair<std::uint8_t, std::string>, wire::HistoryRow> joined;
+    for (const auto& [at, row] : dropped_) {
+        // A withdrawal finds itself.
+        const wire::HistoryRow withdrawal = wire::withdrawal_of(row);
+        const auto [first, last] = dropped_.equal_range(at);
+        if (std::any_of(first, last, [&](const auto& other) { return other.second == withdrawal; })) continue;
+        wire::HistoryRow& all = joined.try_emplace({row.code, row.text}, row).first->second;
+        all.uncertainty = std::max(all.uncertainty, at + row.uncertainty - all.at);
+    }
+    for (auto& [cause, all] : joined) reply_.changes.push_back(std::move(all));
 }
 
 void HistorySearch::add_to_page(wire::HistoryRow row) {
@@ -160,7 +167,7 @@ void HistorySearch::finish() {
     if (changes_) {
         for (const auto& [serial, change] : *changes_) reply_.changes.push_back(change);
     }
-    for (const auto& [cause, dropped] : dropped_) reply_.changes.push_back(dropped);
+    add_dropped_rows();
     std::size_t bytes = 0;
     for (auto& [serial, alike] : rows_) {
         if (bytes > max_page_bytes) {

@@ -41,7 +41,8 @@ private:
     void take(const BatchLog::Extent& extent, const std::vector<wire::Batch>& batches);
     void add_to_page(wire::HistoryRow row);
     void take_change(wire::HistoryRow change);
-    void take_dropped(const wire::HistoryRow& row);
+    /// Those that have not been withdrawn. Those with one code and text are joined.
+    void add_dropped_rows();
     void on_short_read(const BatchLog::Extent& extent);
     void finish();
     [[nodiscard]] bool worth_reading(const BatchLog::Extent& extent);
@@ -62,8 +63,8 @@ private:
     std::map<LogPosition, Serials> survey_;
     /// The `changes` that the survey has found, by serial, or nothing once there are too many.
     std::optional<std::map<Serial, wire::HistoryRow>> changes_{std::in_place};
-    /// Its `dropped` rows. Those with one code and text are joined.
-    std::map<std::pair<std::uint8_t, std::string>, wire::HistoryRow> dropped_;
+    /// Its `dropped` rows and their withdrawals, by their dates.
+    std::multimap<UtcTime, wire::HistoryRow> dropped_;
 };
 
 }  // namespace punctual

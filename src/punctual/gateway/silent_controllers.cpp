@@ -3,15 +3,17 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
 
 #include "punctual/core/status_timing.hpp"
-#include "punctual/wire/history_rows.hpp"
+#include "punctual/gateway/stored_format.hpp"
 
 namespace punctual {
 namespace {
 
 constexpr const char* controllers_note = "controllers";
 constexpr const char* held_valves_note = "controllers/valves";
+constexpr const char* clocks_note = "controllers/clocks";
 /// While a controller with flows is heard, the note is written this often. Each time may cost a sync.
 constexpr Duration note_period = 1s;
 /// A controller beats ten times a second, so after this it may have gone.
@@ -20,6 +22,8 @@ constexpr Duration usual_silence = 500ms;
 constexpr Duration sure_silence = timing::notice + 500ms;
 /// Long enough for every gateway in reach to have written a controller's rows.
 constexpr Duration time_to_settle = 3 * timing::notice;
+/// For the errors in the time of a gateway's failure, and in the date of a command.
+constexpr Duration slack = 500ms;
 
 struct SavedController {
     std::uint64_t instance = 0;
@@ -34,6 +38,13 @@ struct SavedValves {
     std::uint64_t instance = 0;
     NumberSet valves;
     static auto fields(auto& self) { return std::tie(self.instance, self.valves); }
+};
+
+/// What a controller's own clock shows at its `heard_by`.
+struct SavedClock {
+    std::uint64_t instance = 0;
+    Instant shows;
+    static auto fields(auto& self) { return std::tie(self.instance, self.shows); }
 };
 
 /// Keeps a controller's `flows` up to date, and returns true if they have changed.
@@ -52,26 +63,34 @@ bool note_state(NumberSet& flows, FlowId flow, FlowState state) {
 
 SilentControllers::SilentControllers(Instant now, const Notes& notes, BatchLog& log, Ring& ring,
                                      const PlantClock& clock)
-    : log_(log), ring_(ring), clock_(clock), started_at_(now) {
+    : log_(log), ring_(ring), clock_(clock), started_at_(now), written_(notes, log, ring) {
     auto saved = find_note<std::vector<SavedController>>(notes, controllers_note);
     for (auto& [instance, name, flows, heard_by] : saved.value_or(std::vector<SavedController>{})) {
-        if (flows.well_formed()) known_[instance] = {std::move(name), std::move(flows), now, heard_by, true};
+        if (flows.well_formed()) known_[instance] = {std::move(name), std::move(flows), now, {}, heard_by, true};
+    }
+    auto clocks = find_note<std::vector<SavedClock>>(notes, clocks_note);
+    for (const auto& [instance, shows] : clocks.value_or(std::vector<SavedClock>{})) {
+        if (known_.contains(instance)) known_[instance].its_clock = shows;
     }
     auto held = find_note<std::vector<SavedValves>>(notes, held_valves_note);
     for (auto& [instance, valves] : held.value_or(std::vector<SavedValves>{})) {
         if (!known_.contains(instance) || !valves.well_formed()) continue;
         known_[instance].valves = std::move(valves);
-        known_[instance].failed = {ring.self()};
+        known_[instance].failed = {{ring.self(), now}};
     }
 }
 
-void SilentControllers::on_message(Instant now, const wire::Hello& controller, const wire::ToGateway& message) {
-    const auto [place, is_new] = known_.try_emplace(controller.controller);
+void SilentControllers::on_message(Instant now, const Clients::Client& controller, const wire::ToGateway& message) {
+    const auto [place, is_new] = known_.try_emplace(controller.hello->controller);
     Known& known = place->second;
-    if (is_new) known.name = controller.name;
+    if (is_new) known.name = controller.hello->name;
     known.heard_at = now;
+    known.its_clock = controller.clock.latest_there(now);
     known.saved_date.reset();
-    known.failed.clear();
+    // The peers tell of their own failures again. This gateway's counts until `on_written`, if that ever comes.
+    std::erase_if(known.failed, [&](const auto& each) {
+        return each.first != ring_.self() || !written_.written_to(controller.hello->controller);
+    });
     known.may_be_cut_off_with_one = false;
     known.keep_until = now + time_to_settle;
     bool has_changed = false;
@@ -89,8 +108,19 @@ void SilentControllers::on_message(Instant now, const wire::Hello& controller, c
     if (!known.is_idle()) save_at_ = std::min(save_at_, saved_at_ + note_period - beat_period);
 }
 
+void SilentControllers::on_written(const wire::WrittenTo& word) {
+    Known& known = known_.at(word.controller);
+    written_.on_word(word, !known.valves.empty());
+    std::erase_if(known.failed,
+                  [&](const auto& own) { return written_to(word.controller, known) > own.second + slack; });
+}
+
 void SilentControllers::set_valves(Instant now, std::uint64_t controller, NumberSet valves) {
     Known& known = known_.at(controller);
+    // It may have let go of a valve whose commands this gateway has lost.
+    if (known.failed.contains(ring_.self())) {
+        for (const NumberSet::Run run : known.valves.runs()) valves.add(run);
+    }
     if (known.valves == valves) return;
     known.valves = std::move(valves);
     save(now);
@@ -99,18 +129,25 @@ void SilentControllers::set_valves(Instant now, std::uint64_t controller, Number
 std::vector<wire::ControllerSilence> SilentControllers::silences(Instant now) const {
     std::vector<wire::ControllerSilence> silences;
     silences.reserve(known_.size());
-    for (const auto& [instance, known] : known_)
-        silences.push_back({instance, now - known.heard_at, known.failed.contains(ring_.self())});
+    for (const auto& [instance, known] : known_) {
+        const auto own = known.failed.find(ring_.self());
+        const bool has_failed = own != known.failed.end();
+        silences.push_back(
+            {instance, now - known.heard_at, has_failed, has_failed ? known.heard_at - own->second : 0us});
+    }
     return silences;
 }
 
 std::vector<wire::HistoryRow> SilentControllers::tick(Instant now, bool can_store) {
-    std::erase_if(known_, [&](const auto& each) { return each.second.is_idle() && now >= each.second.keep_until; });
+    const auto is_over = [&](const auto& each) { return each.second.is_idle() && now >= each.second.keep_until; };
+    if (std::erase_if(known_, is_over) > 0) written_.save();
     // The plant's time of day may be found wrong once the peers' clocks have been heard.
     for (auto& [instance, known] : known_) {
-        if (known.saved_date) known.heard_at = std::min(started_at_, now - (clock_.utc(now) - *known.saved_date));
+        if (!known.saved_date) continue;
+        known.heard_at = std::min(started_at_, now - (clock_.utc(now) - *known.saved_date));
+        if (known.failed.contains(ring_.self())) known.failed[ring_.self()] = known.heard_at;
     }
-    std::vector<wire::HistoryRow> rows;
+    std::vector<wire::HistoryRow> rows = can_store ? written_.withdraw_one(now) : std::vector<wire::HistoryRow>{};
     for (auto& [instance, known] : known_) {
         if (known.is_idle() || now - known.heard_at < usual_silence) continue;
         note_failed_gateways(now, instance, known);
@@ -122,6 +159,8 @@ std::vector<wire::HistoryRow> SilentControllers::tick(Instant now, bool can_stor
         const Verdict verdict = ask_peers(now, instance, known);
         if (verdict.is_silent && can_store && !misses_a_controller(now)) {
             rows = rows_of(now, known, verdict.heard_at);
+            if (auto warning = warning_of(now, instance, known))
+                std::ranges::move(written_.warn(std::move(*warning)), std::back_inserter(rows));
         } else if (!verdict.is_settled) {
             continue;
         }
@@ -139,6 +178,7 @@ void SilentControllers::close(Instant now) {
         if (!known.failed.contains(ring_.self())) known.valves = {};
     }
     if (has_saved_valves_) save(now);
+    written_.save();
 }
 
 bool SilentControllers::may_have_unsaved_commands(Instant now, const Known& known) const {
@@ -146,29 +186,66 @@ bool SilentControllers::may_have_unsaved_commands(Instant now, const Known& know
 }
 
 void SilentControllers::note_failed_gateways(Instant now, std::uint64_t instance, Known& silent) const {
+    const auto note_failure = [&](Address gateway, Instant at) {
+        Instant& noted = silent.failed.try_emplace(gateway, at).first->second;
+        noted = std::max(noted, at);
+    };
     silent.heard_anywhere = silent.heard_at;
     for (const Ring::Member& member : ring_.others()) {
         const auto theirs = std::ranges::find(member.pong.silences, instance, &wire::ControllerSilence::controller);
         if (theirs == member.pong.silences.end()) continue;
-        if (theirs->has_failed) silent.failed.insert(member.address);
-        silent.heard_anywhere =
-            std::max(silent.heard_anywhere, member.pong.ping_sent_at - std::max(theirs->silent_for, 0us));
+        const Instant heard_at = member.pong.ping_sent_at - std::max(theirs->silent_for, 0us);
+        if (theirs->has_failed) note_failure(member.address, heard_at - std::max(theirs->heard_since_failure, 0us));
+        silent.heard_anywhere = std::max(silent.heard_anywhere, heard_at);
     }
     for (const Ring::Member& member : ring_.others()) {
         if (!member.lost_at || silent.saved_date || abs(*member.lost_at - silent.heard_anywhere) > timing::notice)
             continue;
         if (!member.link) {
-            silent.failed.insert(member.address);
+            note_failure(member.address, *member.lost_at);
         } else if (now - *member.lost_at > usual_silence && !silent.failed.contains(member.address)) {
             silent.may_be_cut_off_with_one = true;
         }
     }
 }
 
-bool SilentControllers::may_lack_commands(Instant now, const Known& silent) const {
+bool SilentControllers::may_lack_commands(Instant now, std::uint64_t instance, const Known& silent) const {
+    if (silent.failed.size() > 1 || silent.may_be_cut_off_with_one) return true;
     const auto is_away = [now](const Ring::Member& member) { return !member.answers(now); };
-    if (silent.failed.contains(ring_.self()) && std::ranges::any_of(ring_.others(), is_away)) return true;
-    return silent.failed.size() > 1 || silent.may_be_cut_off_with_one;
+    // A peer with a new disk has no copies, and can't say that it has failed.
+    const auto knows_of_it = [instance](const Ring::Member& member) {
+        return std::ranges::count(member.pong.silences, instance, &wire::ControllerSilence::controller) > 0 ||
+               std::ranges::count(member.pong.written, instance, &wire::WrittenTo::controller) > 0;
+    };
+    return silent.failed.contains(ring_.self()) &&
+           (std::ranges::any_of(ring_.others(), is_away) || std::ranges::none_of(ring_.others(), knows_of_it));
+}
+
+std::optional<Instant> SilentControllers::written_to(std::uint64_t instance, const Known& known) const {
+    const std::optional<Instant> written = written_.written_to(instance);
+    if (!written || !known.its_clock) return std::nullopt;
+    return known.heard_at + (*written - *known.its_clock);
+}
+
+std::optional<WrittenCommands::Warning> SilentControllers::warning_of(Instant now, std::uint64_t instance,
+                                                                      const Known& silent) const {
+    if (silent.valves.empty() || !may_lack_commands(now, instance, silent)) return std::nullopt;
+    Instant first = silent.may_be_cut_off_with_one ? silent.heard_anywhere : never;
+    Instant last = silent.may_be_cut_off_with_one ? silent.heard_anywhere : Instant::min();
+    for (const auto& [gateway, failed_at] : silent.failed) {
+        first = std::min(first, failed_at);
+        last = std::max(last, failed_at);
+    }
+    // A gateway that is cut off goes on carrying commands until it notices that.
+    const Instant carried_until = last + (silent.may_be_cut_off_with_one ? timing::notice : slack);
+    const std::optional<Instant> written = written_to(instance, silent);
+    if (written > carried_until) return std::nullopt;
+    WrittenCommands::Warning warning{
+        .controller = instance,
+        .valves = silent.valves,
+        .span = {clock_.utc(written ? *written - slack : first - timing::notice), clock_.utc(last + timing::notice)}};
+    if (silent.its_clock) warning.needs = *silent.its_clock + (carried_until - silent.heard_at);
+    return warning;
 }
 
 SilentControllers::Verdict SilentControllers::ask_peers(Instant now, std::uint64_t instance, const Known& known) const {
@@ -236,28 +313,24 @@ std::vector<wire::HistoryRow> SilentControllers::rows_of(Instant now, const Know
                             .text = reason});
         }
     }
-    if (!may_lack_commands(now, silent)) return rows;
-    const UtcTime end = std::max(at, clock_.utc(silent.heard_anywhere + beat_period));
-    for (const NumberSet::Run run : silent.valves.runs()) {
-        for (std::uint64_t valve = run.from; valve < run.to; ++valve) {
-            rows.push_back(wire::dropped_row(static_cast<FlowId>(valve), wire::RowKind::command,
-                                             {end - timing::notice, end + timing::notice}));
-            rows.back().text = "unknown";
-        }
-    }
     return rows;
 }
 
 void SilentControllers::save(Instant now) {
     std::vector<SavedController> saved;
     std::vector<SavedValves> held;
+    std::vector<SavedClock> clocks;
     for (const auto& [instance, known] : known_) {
         // The controller may be heard until the next note is written.
         const Instant heard_by = known.heard_at + (now - known.heard_at < note_period ? note_period : 0us);
         if (may_have_unsaved_commands(now, known)) held.push_back({instance, known.valves});
-        if (!known.is_idle())
-            saved.push_back({instance, known.name, known.flows, known.saved_date.value_or(clock_.utc(heard_by))});
+        if (known.is_idle()) continue;
+        saved.push_back({instance, known.name, known.flows, known.saved_date.value_or(clock_.utc(heard_by))});
+        if (known.its_clock)
+            clocks.push_back({instance, *known.its_clock + (known.saved_date ? 0us : heard_by - known.heard_at)});
     }
+    log_.set_passing_note(clocks_note, to_note(clocks));
+    written_.save();
     log_.set_passing_note(controllers_note, to_note(saved));
     has_saved_valves_ = !held.empty();
     log_.set_passing_note(held_valves_note, has_saved_valves_ ? to_note(held) : Buffer());

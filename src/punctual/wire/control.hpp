@@ -340,6 +340,20 @@ struct Notes {
     static auto fields(auto& self) { return std::tie(self.batch, self.rows); }
 };
 
+/// A controller says at each beat that it has written the rows of the commands that it sent `before` that instant of
+/// its own clock. They are on two disks, but for those in the `unanswered` batches.
+struct CommandsWritten {
+    struct Unanswered {
+        std::uint64_t batch = 0;
+        Instant commands_from;
+        static auto fields(auto& self) { return std::tie(self.batch, self.commands_from); }
+    };
+
+    Instant before;
+    std::vector<Unanswered> unanswered;
+    static auto fields(auto& self) { return std::tie(self.before, self.unanswered); }
+};
+
 /// The batch is on two disks.
 struct NotesKept {
     std::uint64_t batch = 0;
@@ -439,7 +453,7 @@ struct OwnRefusal {
 
 using ToGateway = std::variant<Hello, ClockBeat, Command, Claims, Checkpoints, Notes, HistoryRequest, DirectoryUpdate,
                                Grants, Statuses, CheckpointsKept, CheckpointsWithheld, CheckpointsWanted, LinksWanted,
-                               LastArrivalsWanted, StatusesWanted, Interests, OwnRefusal, ScanRequest>;
+                               LastArrivalsWanted, StatusesWanted, Interests, OwnRefusal, ScanRequest, CommandsWritten>;
 using ToController = std::variant<Pulse, Evidence, Claims, Checkpoints, NotesKept, HistoryReply, DirectoryUpdate,
                                   StillSearching, Statuses, CheckpointsKept, Custody, CheckpointsOffered, Owners,
                                   LastReceipts, LinkPage, Fences, LastArrivals, GatewayStates, FailSafes, ScanReply>;

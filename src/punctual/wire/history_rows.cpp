@@ -40,6 +40,11 @@ HistoryRow dropped_row(FlowId flow, RowKind kind, TimeSpan span) {
             .code = number(kind)};
 }
 
+HistoryRow withdrawal_of(HistoryRow dropped) {
+    dropped.code = number(RowKind::dropped);
+    return dropped;
+}
+
 UtcTime within_range(UtcTime time) {
     const Duration most{codec::max_ticks};
     return std::clamp(time, UtcTime{-most}, UtcTime{most});

@@ -43,6 +43,8 @@ using DateShifts = std::set<DateShift>;
 
 /// Says that rows of that kind and time may never have been stored.
 [[nodiscard]] HistoryRow dropped_row(FlowId flow, RowKind kind, TimeSpan span);
+/// Says that those rows have been stored after all. It is a `dropped` row too, which readers of 0.4.0 pass over.
+[[nodiscard]] HistoryRow withdrawal_of(HistoryRow dropped);
 
 /// The nearest time that a message can hold.
 [[nodiscard]] UtcTime within_range(UtcTime time);

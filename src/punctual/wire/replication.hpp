@@ -32,8 +32,18 @@ struct HeardController {
 struct ControllerSilence {
     std::uint64_t controller = 0;  ///< As in its `Hello`.
     Duration silent_for{};
-    bool has_failed = false;  ///< The gateway failed as that controller held valves, and has not heard it since.
-    static auto fields(auto& self) { return std::tie(self.controller, self.silent_for, self.has_failed); }
+    bool has_failed = false;  ///< The gateway failed as that controller held valves, and may have lost commands of it.
+    Duration heard_since_failure{};
+    static auto fields(auto& self) {
+        return std::tie(self.controller, self.silent_for, self.has_failed, self.heard_since_failure);
+    }
+};
+
+/// The rows of the commands that it sent `before` that instant of its own clock are on two disks, or on the sender's.
+struct WrittenTo {
+    std::uint64_t controller = 0;  ///< As in its `Hello`.
+    Instant before;
+    static auto fields(auto& self) { return std::tie(self.controller, self.before); }
 };
 
 /// A command that the sender is about to pass to its mesh: see `CarriedCommands`.
@@ -41,7 +51,8 @@ struct CarriedCommand {
     std::uint64_t controller = 0;  ///< As in its `Hello`.
     Duration outcome_within{};
     HistoryRow row;
-    static auto fields(auto& self) { return std::tie(self.controller, self.outcome_within, self.row); }
+    std::optional<Instant> sent_by;  ///< On the controller's clock.
+    static auto fields(auto& self) { return std::tie(self.controller, self.outcome_within, self.row, self.sent_by); }
 };
 
 /// Names the sender's directory. Whichever end has the higher one sends it.
@@ -72,9 +83,10 @@ struct Pong {
     std::vector<TimeSpan> former_dates;  ///< What the time would be now, but for its own last few seconds' steps.
     bool unenrolled = false;
     std::vector<ControllerSilence> silences;
+    std::vector<WrittenTo> written;
     static auto fields(auto& self) {
         return std::tie(self.ping_sent_at, self.utc, self.disk, self.controllers, self.crowded, self.running_for,
-                        self.lacks_radios, self.former_dates, self.unenrolled, self.silences);
+                        self.lacks_radios, self.former_dates, self.unenrolled, self.silences, self.written);
     }
 };
 

@@ -50,6 +50,8 @@ public:
     /// Call when it leaves the lists. If it returns, what was claimed of it is no longer so.
     void forget_claim() { rival_heard_ = long_ago; }
 
+    /// No command that was sent earlier still awaits its outcome.
+    [[nodiscard]] Instant unsettled_from() const { return sent_.empty() ? never : sent_.front().issued; }
     /// Nothing unless this controller is in charge.
     [[nodiscard]] std::optional<wire::Claim> claim() const;
     [[nodiscard]] FlowStatus status() const override;

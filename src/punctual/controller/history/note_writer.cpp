@@ -11,7 +11,7 @@ namespace {
 
 // Small enough not to hold up the readings that share a disk with it.
 constexpr std::ptrdiff_t batch_rows = 1500;
-// Changes go without waiting for earlier batches, unless this much is unanswered.
+// Changes and commands that were sent go without waiting for earlier batches, unless this much is unanswered.
 constexpr std::size_t most_batches = 64;
 constexpr std::ptrdiff_t most_rows = 2 * batch_rows;
 // A full writer is then empty in about a second.
@@ -76,6 +76,7 @@ void NoteWriter::add(wire::HistoryRow row) {
     auto& commands = row.code == number(CommandOutcome::not_sent) ? unsent_commands_ : commands_;
     auto& rows = row.kind == wire::RowKind::command ? commands : changes_;
     rows.push_back(std::move(row));
+    if (&rows == &commands_) commands_from_ = std::min(commands_from_, unsettled_from_);
     if (waiting() > capacity) drop_one();
 }
 
@@ -90,7 +91,7 @@ void NoteWriter::drop_one() {
     }
 }
 
-wire::Notes NoteWriter::fill_batch() {
+NoteWriter::Sent NoteWriter::fill_batch() {
     wire::Notes batch{++last_batch_};
     fill(batch, changes_);
     for (; !dropped_.empty() && has_room(batch); dropped_.erase(dropped_.begin())) {
@@ -99,7 +100,9 @@ wire::Notes NoteWriter::fill_batch() {
     }
     fill(batch, commands_);
     fill(batch, unsent_commands_);
-    return batch;
+    const bool has_all = commands_.empty() && dropped_.empty();
+    return {.notes = std::move(batch),
+            .commands_from = has_all ? std::exchange(commands_from_, never) : commands_from_};
 }
 
 bool NoteWriter::has_stored_recalled() const {
@@ -173,9 +176,20 @@ void NoteWriter::flush(Instant now, GatewayLinks& gateways) {
         if (const auto link = choose(now, gateways)) send(now, gateways, *link, batch);
     }
     for (int count = is_ending_ ? last_batches_a_beat : 1; count > 0 && (waiting() > 0 || !dropped_.empty()); --count) {
-        if (!is_ending_ && (!std::ranges::all_of(sent_, &Sent::is_early) || !may_send_more())) return;
-        if (const auto link = choose(now, gateways)) send(now, gateways, *link, sent_.emplace_back(Sent{fill_batch()}));
+        // A gateway that is alone answers no batch, and may have the only disk that outlasts this controller.
+        const bool may_wait = commands_.empty() && !std::ranges::all_of(sent_, &Sent::is_early);
+        if (!is_ending_ && (may_wait || !may_send_more())) return;
+        if (const auto link = choose(now, gateways)) send(now, gateways, *link, sent_.emplace_back(fill_batch()));
     }
+}
+
+void NoteWriter::tell_written(Instant unsettled_from, GatewayLinks& gateways) {
+    unsettled_from_ = unsettled_from;
+    wire::CommandsWritten written{std::min(unsettled_from, commands_from_)};
+    for (const Sent& batch : sent_) {
+        if (batch.commands_from != never) written.unanswered.push_back({batch.notes.batch, batch.commands_from});
+    }
+    for (const GatewayLink& gateway : gateways.all()) gateways.send(gateway.link, written);
 }
 
 void NoteWriter::send_changes(Instant now, GatewayLinks& gateways) {

@@ -34,6 +34,9 @@ public:
     void take_over(UtcTime now, UtcTime heard, const std::function<bool(const wire::HistoryRow&)>& is_own);
     /// Sends the next batch, or earlier ones again if their gateways have not answered or have gone.
     void flush(Instant now, GatewayLinks& gateways);
+    /// Tells every gateway how far the commands are written. All that were sent before `unsettled_from` have been
+    /// added.
+    void tell_written(Instant unsettled_from, GatewayLinks& gateways);
     /// Sends the changes of state that wait. Call it before the application hears of them, since it may be killed then.
     void send_changes(Instant now, GatewayLinks& gateways);
     /// From now on no batch waits for an answer. A gateway that is alone gives none, but stores what it is sent.
@@ -55,6 +58,7 @@ private:
         bool is_recalled = false;
         std::optional<LinkId> to;  ///< If that gateway was prompt then.
         Instant retry_at = long_ago;
+        Instant commands_from = never;  ///< No command in it went to a gateway earlier.
     };
 
     [[nodiscard]] bool may_send_more() const;
@@ -64,7 +68,7 @@ private:
     void follow_gateways(Instant now, const GatewayLinks& gateways);
     void send_recalled(GatewayLinks& gateways);
     void drop_one();
-    wire::Notes fill_batch();
+    Sent fill_batch();
     [[nodiscard]] std::size_t waiting() const { return changes_.size() + commands_.size() + unsent_commands_.size(); }
 
     Duration offset_{};  ///< The rows' time of day less the monotonic clock.
@@ -75,6 +79,8 @@ private:
     bool has_gateways_time_ = false;
     std::deque<wire::HistoryRow> changes_;
     std::deque<wire::HistoryRow> commands_;
+    Instant commands_from_ = never;  ///< As in `Sent`, for those that wait or have been dropped.
+    Instant unsettled_from_ = long_ago;
     std::deque<wire::HistoryRow> unsent_commands_;
     std::map<std::pair<FlowId, wire::RowKind>, wire::TimeSpan> dropped_;
     std::deque<wire::HistoryRow> aside_;

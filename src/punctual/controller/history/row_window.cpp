@@ -132,11 +132,15 @@ void RowWindow::give(const Place& place, UtcTime settled, HistoryPage& page) {
         return;
     }
     if (is_message && wants(RowKind::command)) return give_command(place, settled);
-    if (row.kind == RowKind::dropped && wants(RowKind{row.code})) add_gap(page.gaps, named_gap(row, lists_));
+    const auto [first, last] = rows.equal_range(row.serial);
+    if (row.kind == RowKind::dropped && wants(RowKind{row.code})) {
+        const HistoryRow withdrawal = wire::withdrawal_of(row);
+        if (std::none_of(first, last, [&](const auto& other) { return other.second.row == withdrawal; }))
+            add_gap(page.gaps, named_gap(row, lists_));
+    }
     if (!wants(row.kind)) return;
 
     // A valve repeats its receipts, and no two commands share a serial.
-    const auto [first, last] = rows.equal_range(row.serial);
     for (auto each = first; each != last; ++each) {
         const auto& [other, standing] = each->second;
         if (ignores(row, other, rows)) continue;
