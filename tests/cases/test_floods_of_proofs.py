@@ -1,7 +1,6 @@
-"""Relays give proofs the first rank, so many of a lesser flow's can cost a sensor of priority 0 its promise."""
+"""However many proofs lesser flows have to send, a sensor of priority 0 on their path keeps its promise."""
 from statistics import median
 
-from known_issue import expect_known_issue
 from plantgen.files import Flow, Keys, Plant, Scenario, write_plant
 from program import ProgramTest
 from seed_gates import first_seeds, play_all
@@ -25,19 +24,18 @@ def crowd(period_ms: int, columns: int, rows: int, step_m: float, terms: tuple[i
 
 
 class FloodsOfProofs(ProgramTest):
-    def expect_marked(self, plant: Plant, score: list[int], events: list[Keys], seeds: int, on_time: float) -> None:
-        """Judges the medians of the shares of priority 0. The floor is what is still on time."""
+    def expect_promised(self, plant: Plant, score: list[int], events: list[Keys], seeds: int) -> None:
+        """Judges the median of the promised share of priority 0."""
         write_plant(plant, {"s": Scenario("", {"duration_s": score[1] + 3, "score": score}, events)}, self.scratch)
         reports = play_all(lambda seed: self.simulate(".", "scenarios/s.toml", seed), first_seeds(seeds)).values()
         rows = [row for report in reports for row in report["classes"] if row["priority"] == 0]
-        seen = [float(median(row[share] for row in rows)) for share in ("promised_share", "on_time_share")]
-        expect_known_issue(seen, right=lambda seen: seen[0] >= 0.97, at_worst=lambda seen: seen[1] >= on_time)
+        self.assertGreaterEqual(median(row["promised_share"] for row in rows), 0.97)
 
-    def test_known_issue_heartbeats_of_refused_sensors_cost_priority_0_nothing(self) -> None:
+    def test_heartbeats_of_refused_sensors_cost_priority_0_nothing(self) -> None:
         plant = crowd(100, 8, 10, 1.5, (4000, 250, 1000, 0.999, 3))
-        self.expect_marked(plant, [60, 80], [], seeds=5, on_time=0.4)
+        self.expect_promised(plant, [60, 80], [], seeds=5)
 
-    def test_known_issue_sensors_over_their_rate_cost_priority_0_nothing(self) -> None:
+    def test_sensors_over_their_rate_cost_priority_0_nothing(self) -> None:
         plant = crowd(50, 5, 6, 2, (1000, 1000, 250, 0.95, 2))
         burst: Keys = {"type": "alarm", "flows": [flow.flow for flow in plant.flows[1:]], "period_ms": 50, "at_s": 50}
-        self.expect_marked(plant, [50, 60], [burst], seeds=9, on_time=0.45)
+        self.expect_promised(plant, [50, 60], [burst], seeds=9)

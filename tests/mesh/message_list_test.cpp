@@ -11,10 +11,11 @@ namespace {
 Message draw_message(Random& random, bool last_hop) {
     Message message{.kind = random.chance(0.5) ? Kind::reading : static_cast<Kind>(random.below(8))};
     const bool is_proof = message.kind == Kind::proof;
-    if (!last_hop && !is_proof) {
+    message.extra = is_proof && random.chance(0.3);
+    if (!last_hop && (!is_proof || message.extra)) {
         message.priority = static_cast<std::uint8_t>(random.below(4));
         message.tenure = random.chance(0.5) ? Tenure::single : static_cast<Tenure>(random.below(17));
-        message.q_class = static_cast<std::uint8_t>(random.chance(0.7) ? 1 : random.below(4));
+        if (!is_proof) message.q_class = static_cast<std::uint8_t>(random.chance(0.7) ? 1 : random.below(4));
     }
     if (is_proof && !last_hop && random.chance(0.5)) message.priority = lowest_priority;
     if (message.is_reading()) message.life = random.chance(0.5) ? Life::to_128_ms : static_cast<Life>(random.below(3));
@@ -38,7 +39,7 @@ Message draw_message(Random& random, bool last_hop) {
 
 auto exact_fields(const Message& m) {
     return std::tuple(m.kind, m.priority, m.tenure, m.q_class, m.life, m.long_lived, m.whole_serial, m.bundled,
-                      m.urgent, m.brief, m.probe, m.merged, m.weak_hop, m.flow, m.merged ? 0 : m.tag, m.serial,
+                      m.urgent, m.extra, m.brief, m.probe, m.merged, m.weak_hop, m.flow, m.merged ? 0 : m.tag, m.serial,
                       m.payload);
 }
 
@@ -76,6 +77,26 @@ TEST(MessageLists, AFrameToAGatewayHoldsElevenReadingsOfMixedSizes) {
             .life = Life::to_128_ms, .brief = true, .merged = true, .flow = static_cast<FlowId>(200 * count)};
         reading.payload.resize(std::array{4, 9, 5, 6}.at(count % 4));
         EXPECT_TRUE(packer.add(reading)) << count;
+    }
+}
+
+TEST(MessageLists, AClippedProofOfLifeIsBriefOnlyWhileItsTagIsMerged) {
+    for (const Kind kind : {Kind::proof, Kind::vital_reading}) {
+        for (const bool merged : {true, false}) {
+            MessageList list{.last_hop = true};
+            list.messages.push_back(
+                {.kind = kind, .merged = merged, .clipped = true, .serial = 5 * serial_page + 3, .payload = {1}});
+            FrameBody body;
+            BitWriter out(body);
+            put_messages(out, list, {});
+            out.finish();
+            BitReader in(view(body));
+            ASSERT_TRUE(take_messages(in, {}, list));
+            const Message& got = list.messages.at(0);
+            EXPECT_EQ(got.brief, merged);
+            EXPECT_EQ(got.serial, merged ? 3 : 5 * serial_page + 3);
+            EXPECT_EQ(got.has_deadline(), kind != Kind::proof);
+        }
     }
 }
 

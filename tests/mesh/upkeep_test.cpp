@@ -44,6 +44,14 @@ TEST_F(SpareGrants, ASensorThatSpendsMoreIsToldAndLaterReleased) {
     EXPECT_FALSE(receive(Kind::spare_reading).value().spare);
 }
 
+TEST_F(SpareGrants, ExtraHeartbeatsSpendAsReadingsDo) {
+    set_spare(true);
+    for (int heartbeat = 0; heartbeat < 10 * tolerated; ++heartbeat) EXPECT_FALSE(receive(Kind::proof));
+    const Message extra{.kind = Kind::proof, .extra = true, .flow = sensor_flow.id};
+    for (int heartbeat = 1; heartbeat < tolerated; ++heartbeat) EXPECT_FALSE(issuer.on_message(now, extra));
+    EXPECT_TRUE(issuer.on_message(now, extra).value().spare);
+}
+
 TEST_F(SpareGrants, ASensorThatHasGivenWayByItselfNeedsNone) {
     set_spare(true);
     for (int reading = 0; reading < 10 * tolerated; ++reading) EXPECT_FALSE(receive(Kind::spare_reading));
@@ -107,14 +115,14 @@ TEST_F(BusyGateway, MakesFewFlowsSpareAndReleasesThemAtOnce) {
 struct RecordingCarrier final : Carrier {
     void set_flow(Instant /*now*/, const FlowSpec& /*flow*/, bool /*open*/) override {}
     [[nodiscard]] Occasions occasions() const override { return dates; }
-    void submit(Instant /*now*/, const Message& message) override { last = message; }
+    void submit(Instant /*now*/, const Message& message) override { last = all.emplace_back(message); }
     std::optional<PathReport> assess(Instant /*now*/, const FlowSpec& /*flow*/, const Offered& offered) override {
-        return PathReport{.verdict = offered.rank > level ? Verdict::shed : Verdict::fits};
+        return PathReport{.verdict = offered.rank > level ? Verdict::shed : verdict};
     }
     [[nodiscard]] bool warns_of_way_up(Instant /*now*/) const override { return false; }
     [[nodiscard]] bool is_shaky(Instant /*now*/) const override { return false; }
     [[nodiscard]] bool is_crowded() const override { return false; }
-    [[nodiscard]] bool has_waiting(FlowId /*flow*/, Instant /*since*/) const override { return false; }
+    [[nodiscard]] bool has_waiting(FlowId /*flow*/, Instant /*since*/) const override { return is_backed_up; }
     [[nodiscard]] std::size_t queued() const override { return 0; }
     void on_frame(Instant /*now*/, std::size_t /*radio*/, const Reception& /*reception*/) override {}
     void on_transmit_done(Instant /*now*/, std::size_t /*radio*/, const TransmitResult& /*result*/) override {}
@@ -123,6 +131,9 @@ struct RecordingCarrier final : Carrier {
     [[nodiscard]] Instant next_wakeup() const override { return never; }
 
     Message last;
+    std::vector<Message> all;
+    Verdict verdict = Verdict::fits;
+    bool is_backed_up = false;
     Occasions dates;
     FlowRank level = last_rank;
 };
@@ -171,7 +182,7 @@ protected:
             const Instant now = start + reading * period;
             if (level_after) carrier.level = level_after(reading * period);
             if (source.wants_roll(now)) {
-                RollCall roll;
+                RollCall roll(source.next_roll(now));
                 source.answer(now, roll);
                 roll.send(now);
                 last_silence = now - std::exchange(proved_at, now);
@@ -234,6 +245,76 @@ TEST_F(GivenUpSensor, StaysShedWhileFlowsThatAreNotGivenUpAre) {
     EXPECT_FALSE(sends(50ms, 25s / 50ms));
     sends(10ms, 25s / 10ms);
     EXPECT_TRUE(sent_after.empty());
+}
+
+/// A slow sensor of priority 3 whose two allowed misses ask for ten heartbeats a second.
+class SmallBudget : public Proofs {
+protected:
+    /// The heartbeats that it sends in ten seconds, after two in which it settles.
+    std::vector<Message> heartbeats() {
+        run_for(2s);
+        carrier.all.clear();
+        run_for(10s);
+        std::erase_if(carrier.all, [](const Message& proof) { return proof.payload.size() > 1; });
+        return carrier.all;
+    }
+    void run_for(Duration span) {
+        for (const Instant end = now + span; now < end; now += 10ms) {
+            source.on_wakeup(now);
+            if (!source.wants_roll(now)) continue;
+            RollCall roll(source.next_roll(now));
+            source.answer(now, roll);
+            roll.send(now);
+        }
+    }
+
+    const FlowSpec flow{.period = 1h, .min_period = 250ms, .deadline = 1s, .q = 0.999, .priority = 3};
+    Instant now = start;
+    Blocks own_blocks{flash};
+    BurstNote bursts{start, flash, own_blocks};
+    Drops drops;
+    IdleListener listener;
+    Source source{start, flow, 0, {carrier, key, flash, own_blocks, bursts, random, drops, now}, listener};
+};
+
+TEST_F(SmallBudget, HasTheFirstRankOnlyForTheHeartbeatsThatItsLeaseNeeds) {
+    source.on_grant(now, {flow.id, FlowState::admitted});
+    const std::vector<Message> sent = heartbeats();
+    EXPECT_GE(sent.size(), 97);
+    const auto ranked = [&](FlowRank rank) {
+        return std::ranges::count_if(sent, [&](const Message& proof) { return rank_of(proof) == rank; });
+    };
+    EXPECT_GE(ranked(0), 6);
+    EXPECT_LE(ranked(0), 8);
+    EXPECT_EQ(ranked(0) + ranked(rank_of(flow, Tenure::single, false)), std::ssize(sent));
+}
+
+TEST_F(SmallBudget, GoesAfterEveryAdmittedFlowOnceItIsGivenUpButStillSendsWhatWouldAdmitIt) {
+    source.on_grant(now, {flow.id, FlowState::refused, true});
+    const FlowRank least_admitted = rank_of({.priority = 3, .payload_bytes = 64}, Tenure::single, false);
+    EXPECT_GE(
+        std::ranges::count_if(heartbeats(), [&](const Message& proof) { return rank_of(proof) > least_admitted; }), 90);
+}
+
+TEST_F(SmallBudget, RestsWhileFlowsThatAreGivenUpAreShedAndNoLonger) {
+    source.on_grant(now, {flow.id, FlowState::refused, true});
+    carrier.level = last_class * ranks_per_class - 1;
+    EXPECT_LE(heartbeats().size(), 2);
+    carrier.level = last_rank;
+    run_for(3s);
+    EXPECT_GE(heartbeats().size(), 95);
+}
+
+TEST_F(SmallBudget, KeepsOnlyItsLeaseOnAWayThatFailsOrIsBackedUp) {
+    carrier.verdict = Verdict::weak_link;
+    EXPECT_LE(heartbeats().size(), 8);
+    carrier.verdict = Verdict::fits;
+    run_for(3s);
+    EXPECT_GE(heartbeats().size(), 95);
+    carrier.is_backed_up = true;
+    const std::size_t sent = heartbeats().size();
+    EXPECT_GE(sent, 6);
+    EXPECT_LE(sent, 8);
 }
 
 TEST_F(Proofs, TheFirstReportIsRepeatedOnceBeforeTheRoutineOnes) {

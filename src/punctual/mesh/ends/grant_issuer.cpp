@@ -82,7 +82,7 @@ std::optional<Grant> GrantIssuer::on_message(Instant now, const Message& message
     Entry& flow = entries_[number(message.flow)];
     if (message.kind == Kind::proof && has_verdict_of(message.payload, Verdict::shed))
         sheds_until_ = now + shedding_memory;
-    const bool in_earnest = message.has_deadline();
+    const bool in_earnest = message.has_deadline() || message.extra;
     if (in_earnest && flow.readings_to_spare > 0 && --flow.readings_to_spare == 0) stop_tolerating(flow);
     if (in_earnest && !flow.grant.spare) flow.may_be_spare = flow.held.spare = false;
     // A reading is spare too if the sensor's own router has given it up, which no grant would change.

@@ -18,10 +18,15 @@ public:
         Grant grant;
     };
 
+    /// The device will call the roll again by then, so a flow that can wait until then need not answer.
+    explicit RollCall(Instant next) : next_(next) {}
+
+    [[nodiscard]] Instant next() const { return next_; }
     void add(const Answer& answer) { answers_.push_back(answer); }
     void send(Instant now);
 
 private:
+    Instant next_;
     std::vector<Answer> answers_;
 };
 

@@ -39,7 +39,7 @@ bool is_vital(FlowRank rank) {
 }
 
 bool is_vital(const Message& message) {
-    if (message.kind == Kind::proof) return message.priority == 0;
+    if (message.kind == Kind::proof && !message.extra) return message.priority == 0;
     return is_vital(rank_of(message.flow, message.priority, 0, message.tenure, message.is_spare()));
 }
 
@@ -48,6 +48,7 @@ FlowRank rank_of(const FlowSpec& flow, Tenure tenure, bool spare) {
 }
 
 FlowRank rank_of(const Message& message) {
+    if (message.extra) return rank_of(message.flow, message.priority, 0, message.tenure, false);
     if (message.kind == Kind::proof || message.kind == Kind::late_reading) return 0;
     return rank_of(message.flow, message.priority, message.payload.size(), message.tenure, message.is_spare());
 }

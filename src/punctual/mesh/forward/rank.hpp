@@ -30,7 +30,7 @@ inline bool is_vital(const FlowSpec& flow) { return flow.priority == 0 || flow.l
 bool is_vital(const Message& message);
 
 FlowRank rank_of(const FlowSpec& flow, Tenure tenure, bool spare);
-/// A proof of life has the first rank, since a whole lease rests on it.
+/// A proof of life has the first rank, since a whole lease rests on it. An `extra` one has its flow's.
 FlowRank rank_of(const Message& message);
 
 }  // namespace punctual::mesh

@@ -76,9 +76,11 @@ struct Message {
     bool whole_serial = false;  ///< A command whose valve may not know the serial's block.
     bool bundled = false;       ///< A receipt for several commands: see receipts.hpp.
     bool urgent = false;        ///< No hop waits for company for it, or for a command's receipt.
+    bool extra = false;         ///< A proof that no lease needs, and that therefore has its flow's rank.
     bool brief = false;         ///< A reading with little of its serial.
     bool probe = false;         ///< A `Kind::reading` that holds a `PathProbe`, and uses up no serial.
     bool merged = false;        ///< In this frame, its tag is only part of the frame's `merged_tag`.
+    bool clipped = false;       ///< While it is `merged`, it goes as a brief one. Only the node that sends it knows.
     bool on_trial = false;      ///< A command of a valve that is not admitted. Only its gateway knows.
     bool unanswered = false;    ///< A command of a valve that has stopped sending receipts. Likewise.
     /// A node on its way has found its own hop bad. Any relay may say so, since no promise can be gained by it.

@@ -42,6 +42,7 @@ struct Terms {
     std::uint8_t q_class = 0;
     Life life = Life::any;
     bool urgent = false;
+    bool extra = false;
     std::optional<Address> weak_hop;
 
     bool operator==(const Terms&) const = default;
@@ -64,12 +65,21 @@ struct Layout {
 
 Terms terms_of(const Message& message, bool last_hop) {
     const bool is_proof = message.kind == Kind::proof;
-    if (last_hop) return {.life = is_proof ? Life::any : message.life, .weak_hop = message.weak_hop};
-    return {is_proof ? std::uint8_t{0} : message.q_class, message.life, message.urgent, message.weak_hop};
+    if (!last_hop)
+        return {is_proof ? std::uint8_t{0} : message.q_class, message.life, message.urgent, message.extra,
+                message.weak_hop};
+    // A gateway needs to know only of the extra proofs that a grant would put last.
+    return {.life = is_proof ? Life::any : message.life,
+            .extra = message.extra && message.tenure != Tenure::heavy_newcomer,
+            .weak_hop = message.weak_hop};
 }
 
+bool goes_brief(const Message& message) { return message.brief || (message.clipped && message.merged); }
+
+/// To a gateway, a vital reading that has come in time is like any other.
 bool may_be_plain(const Message& message, bool merges) {
-    return message.brief && message.kind == Kind::reading && message.merged == merges;
+    const bool is_usual = message.kind == Kind::reading || (message.kind == Kind::vital_reading && !message.brief);
+    return goes_brief(message) && is_usual && message.merged == merges;
 }
 
 Form form_of(const Message& message, const Layout& layout) {
@@ -121,8 +131,14 @@ TimeCode time_code(const Message& message) {
     return {message.life == Life::to_128_ms ? 8U : 9U, brief_time_unit};
 }
 
-/// A gateway has no need of a message's rank and q, and a proof says only whether it is vital.
-bool is_ranked(Kind kind, const Layout& layout) { return !layout.last_hop && kind != Kind::proof; }
+/// A gateway has no need of a message's rank and q, and most proofs say only whether they are vital.
+bool has_q(const Message& message, const Layout& layout) { return !layout.last_hop && message.kind != Kind::proof; }
+bool has_life(const Message& message, const Layout& layout) {
+    return message.is_reading() || (message.kind == Kind::proof && !layout.last_hop);
+}
+bool is_ranked(const Message& message, const Layout& layout) {
+    return has_q(message, layout) || (!layout.last_hop && message.extra);
+}
 
 template <class Out>
 class ListWriter {
@@ -147,19 +163,21 @@ public:
         out_.put(0, number(form));
         if (form != Form::other) out_.put_flag(true);
         form == Form::plain ? put_plain_head(message) : put_head(message, form);
-        if (is_ranked(message.kind, layout_)) put_rank(message);
+        if (is_ranked(message, layout_)) put_rank(message);
         put_body(message);
     }
 
 private:
     void put_terms(const Message& message) {
         const Terms terms = terms_of(message, layout_.last_hop);
-        if (is_ranked(message.kind, layout_)) out_.put(terms.q_class, 2);
-        if (message.kind <= Kind::proof) out_.put_flag(terms.life != Life::any);
+        if (has_q(message, layout_)) out_.put(terms.q_class, 2);
+        if (has_life(message, layout_)) out_.put_flag(terms.life != Life::any);
         if (message.is_reading() && terms.life != Life::any) out_.put_flag(terms.life == Life::to_256_ms);
-        out_.put_flag(terms.urgent || terms.weak_hop);
-        if (!terms.urgent && !terms.weak_hop) return;
+        const bool is_unusual = terms.urgent || terms.extra || terms.weak_hop;
+        out_.put_flag(is_unusual);
+        if (!is_unusual) return;
         out_.put_flag(terms.urgent);
+        if (message.kind == Kind::proof) out_.put_flag(terms.extra);
         out_.put_flag(terms.weak_hop.has_value());
         if (terms.weak_hop) out_.put(number(*terms.weak_hop), id_bits);
     }
@@ -178,7 +196,7 @@ private:
         if (form == Form::reading) {
             // No late reading is brief, so that code stands for a probe.
             out_.put(number(message.probe ? Kind::late_reading : message.kind), 2);
-            out_.put_flag(message.brief || message.probe);
+            out_.put_flag(goes_brief(message) || message.probe);
         } else if (form == Form::other) {
             const Kind kind = message.kind == Kind::command && message.long_lived ? long_command : message.kind;
             out_.put(number(kind) - number(Kind::receipt), 2);
@@ -187,7 +205,8 @@ private:
         }
         put_terms(message);
         if (layout_.merges && message.may_merge()) out_.put_flag(message.merged);
-        if (form == Form::proof && !layout_.last_hop) out_.put_flag(message.priority > 0);
+        if (form == Form::proof && message.merged) out_.put_flag(message.clipped);
+        if (form == Form::proof && !layout_.last_hop && !message.extra) out_.put_flag(message.priority > 0);
         if (form == Form::proof) out_.put_flag(is_bare_proof(message));
         if (!is_bare_proof(message)) put_exp_golomb(out_, message.payload.size() - 1, length_order);
     }
@@ -204,7 +223,7 @@ private:
     }
 
     void put_body(const Message& message) {
-        out_.put(message.serial, message.brief ? brief_serial_bits : serial_bits);
+        out_.put(message.serial, goes_brief(message) ? brief_serial_bits : serial_bits);
         if (message.whole_serial) out_.put(message.serial / serial_block, serial_block_bits);
         const auto [bits, unit] = time_code(message);
         const Duration left = message.expires - base_;
@@ -239,18 +258,19 @@ public:
         while (form != Form::other && !in_.take_flag()) form = static_cast<Form>(number(form) + 1);
         const std::size_t length = form == Form::plain ? take_plain_head(message) : take_head(message, form);
         if (length > max_payload_bytes) return false;
-        if (is_ranked(message.kind, layout_)) take_rank(message);
+        if (is_ranked(message, layout_)) take_rank(message);
         take_body(message, length);
         return true;
     }
 
 private:
     Terms take_terms(const Message& message) {
-        Terms terms{.q_class = in_.take<std::uint8_t>(is_ranked(message.kind, layout_) ? 2 : 0)};
-        if (message.kind <= Kind::proof && in_.take_flag())
+        Terms terms{.q_class = in_.take<std::uint8_t>(has_q(message, layout_) ? 2 : 0)};
+        if (has_life(message, layout_) && in_.take_flag())
             terms.life = !message.is_reading() || in_.take_flag() ? Life::to_256_ms : Life::to_128_ms;
         if (!in_.take_flag()) return terms;
         terms.urgent = in_.take_flag();
+        terms.extra = message.kind == Kind::proof && in_.take_flag();
         if (in_.take_flag()) terms.weak_hop = in_.take<Address>(id_bits);
         return terms;
     }
@@ -259,6 +279,7 @@ private:
         message.q_class = terms.q_class;
         message.life = terms.life;
         message.urgent = terms.urgent;
+        message.extra = terms.extra;
         message.weak_hop = terms.weak_hop;
     }
 
@@ -291,7 +312,9 @@ private:
         }
         set_terms(message, take_terms(message));
         message.merged = layout_.merges && message.may_merge() && in_.take_flag();
-        if (form == Form::proof && !layout_.last_hop && in_.take_flag()) message.priority = lowest_priority;
+        if (form == Form::proof && message.merged) message.brief = in_.take_flag();
+        if (form == Form::proof && !layout_.last_hop && !message.extra && in_.take_flag())
+            message.priority = lowest_priority;
         return form == Form::proof && in_.take_flag() ? 0 : take_exp_golomb(in_, length_order) + 1;
     }
 
