@@ -8,7 +8,9 @@ namespace {
 
 using testing::ElementsAre;
 using testing::Field;
+using testing::Ge;
 using testing::IsEmpty;
+using testing::Le;
 
 FlowSpec slow_flow(int id) {
     FlowSpec flow = sensor_flow;
@@ -53,6 +55,37 @@ TEST_F(RollCalls, KeepFiveLeasesForThePriceOfOne) {
     run_for(135s);
     for (const FlowSpec& flow : flows) EXPECT_LT(longest_silence(flow.id, from), 1500ms);
     EXPECT_LE(proofs_sent(), 120);
+}
+
+class BurstingFlow : public RollCalls {
+protected:
+    /// The proofs that the gateway gets of each flow in 13.5 s, of which this one is the last.
+    std::vector<std::int64_t> proofs_at(double q, int siblings = 0) {
+        FlowSpec flow = slow_flow(30);
+        flow.min_period = 50ms;
+        flow.q = q;
+        open(flow);
+        join(siblings);
+        flows.push_back(flow);
+        run_for(13500ms);
+        std::vector<std::int64_t> counts;
+        counts.reserve(flows.size());
+        for (const FlowSpec& each : flows) counts.push_back(std::ranges::count(gateway.proofs, each.id, &Proof::flow));
+        return counts;
+    }
+};
+
+TEST_F(BurstingFlow, SendsOnlyWhatItsLeaseNeedsIfNoHeartbeatCouldSaveItsBudget) {
+    EXPECT_THAT(proofs_at(0.998), ElementsAre(Le(11)));
+}
+
+TEST_F(BurstingFlow, SendsOnlyWhatItsLeaseNeedsIfItsBudgetOutlastsThat) {
+    EXPECT_THAT(proofs_at(0.97), ElementsAre(Le(11)));
+}
+
+TEST_F(BurstingFlow, NamesItsSiblingsOnlyWhenTheyAreDue) {
+    EXPECT_THAT(proofs_at(0.99, 2), ElementsAre(Le(12), Le(12), Ge(42)));
+    for (const FlowSpec& flow : flows) EXPECT_LT(longest_silence(flow.id, now - 13500ms), 1400ms);
 }
 
 TEST_F(RollCalls, SpeakForEveryFlowOfADeviceWithMany) {
@@ -112,7 +145,7 @@ TEST_F(RollCalls, AreSoonNotSignedByAFlowThatTheGatewayNeverKnew) {
 
 TEST(Siblings, KeepTheirWholeSerialsAndVerdicts) {
     constexpr Serial own = 7 * serial_block + 5;
-    ProofBody body{.verdict = Verdict::busy_relay, .siblings = {{FlowId{290}, own + 9, Verdict::busy_relay}}};
+    ProofBody body{.verdict = Verdict::busy_relay, .siblings = {{FlowId{295}, own + 9, Verdict::busy_relay}}};
     EXPECT_EQ(encode(body, own, FlowId{300}).size(), 1 + 3);
     EXPECT_EQ(decode_proof(encode(body, own, FlowId{300}), own, FlowId{300}).value().siblings, body.siblings);
     body.siblings.assign(ProofBody::most_siblings, {FlowId{65'000}, ~Serial{0}, Verdict::shed});
@@ -121,6 +154,13 @@ TEST(Siblings, KeepTheirWholeSerialsAndVerdicts) {
         EXPECT_EQ(got.verdict, body.verdict);
         EXPECT_EQ(got.siblings, body.siblings);
     }
+}
+
+TEST(Siblings, TakeUnderFourBytesEachHoweverTheirFlowsAreNumbered) {
+    const ProofBody body{.siblings = {{FlowId{7}, 16'000}, {FlowId{2000}, 1}, {FlowId{292}, 9}, {FlowId{307}, 0}}};
+    const Payload payload = encode(body, 5, FlowId{300});
+    EXPECT_EQ(payload.size(), 1 + 12);
+    EXPECT_EQ(decode_proof(payload, 5, FlowId{300}).value().siblings, body.siblings);
 }
 
 TEST(Siblings, OfAnotherDeviceOrChangedOnTheWayAreNotBelieved) {

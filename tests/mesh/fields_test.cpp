@@ -75,22 +75,20 @@ TEST(ProofBodies, OfAnyOtherLengthOrWithAnUnknownVerdictAreRefused) {
         }
         return sizes;
     };
-    Payload report = encode(ProofBody{.report = ProofBody::Report{}});
+    const Payload report = encode(ProofBody{.report = ProofBody::Report{}});
     EXPECT_FALSE(decode_proof({}));
-    EXPECT_EQ(sizes_taken(encode(ProofBody{})), (std::vector<std::size_t>{1, 6, 11, 16, 21}));
+    EXPECT_EQ(sizes_taken(encode(ProofBody{})), (std::vector<std::size_t>{1, 5, 8, 12, 15}));
     // A gap shares its code with a valve's report, and one without actions is a call for the date.
     const Payload call = encode(ProofBody{.fail_safes = FailSafeReport{}});
     EXPECT_EQ(sizes_taken(encode(ProofBody{.short_gap = 0us})), (std::vector<std::size_t>{2, call.size()}));
     EXPECT_FALSE(decode_proof(encode(ProofBody{.fail_safes = FailSafeReport{.lost_since = RoughDate{1}}})));
     EXPECT_EQ(sizes_taken(report), (std::vector{report.size(), report.size() + 1}));
-    // An unknown verdict, and an unknown state.
-    for (const std::uint8_t standing : {0x07, 0x28, 0xff}) {
-        report[1] = standing;
-        EXPECT_FALSE(decode_proof(report));
-    }
-    Payload heartbeat = encode(ProofBody{.siblings = {{.verdict = Verdict::shed}}});
-    heartbeat.back() = 0xff;
-    EXPECT_FALSE(decode_proof(heartbeat));
+    constexpr Verdict unknown{7};
+    using Report = ProofBody::Report;
+    for (const Report& odd : {Report{.path = {.verdict = unknown}}, Report{.path = {.strict_verdict = unknown}},
+                              Report{.state = FlowState{5}}})
+        EXPECT_FALSE(decode_proof(encode(ProofBody{.report = odd})));
+    EXPECT_FALSE(decode_proof(encode(ProofBody{.siblings = {{.verdict = unknown}}})));
 }
 
 }  // namespace

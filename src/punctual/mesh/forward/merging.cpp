@@ -41,6 +41,20 @@ bool Merging::allows(Instant now, Address gateway, const Message& message) const
     return skipped < (taken_at > now - brief_memory ? longest_step : 1);
 }
 
+bool Merging::may_clip(Instant now, const Message& message) const {
+    const auto flow = std::ranges::lower_bound(flows_, message.flow, {}, &Flow::id);
+    // A gateway knows a valve's serials by its commands, any number of which may have been lost.
+    if (!flow->is_sensor || message.brief) return false;
+    const bool is_fast = flow->payload_taken_at > now - brief_memory;
+    if (flow->was_brief)
+        return message.kind == Kind::vital_reading && is_fast &&
+               (message.serial - flow->serial - 1) % serial_page < longest_step;
+    // The gateway looks back only a few serials, and others may have overtaken this one by another way.
+    const bool may_be_overtaken =
+        message.kind == Kind::proof ? message.expires - notice_life < now - brief_memory : is_fast;
+    return !may_be_overtaken && (message.serial - flow->place) % serial_block <= most_merged_ahead;
+}
+
 Merging::Flow& Merging::entry(Instant now, FlowId id) {
     const auto place = [&] { return std::ranges::lower_bound(flows_, id, {}, &Flow::id); };
     if (const auto found = place(); found != flows_.end() && found->id == id) return *found;
@@ -56,6 +70,8 @@ void Merging::on_taken(Instant now, Address gateway, const Message& message) {
     Flow& flow = entry(now, message.flow);
     if (std::exchange(flow.gateway, gateway) != gateway) flow.payload_taken_at = Instant::min();
     flow.taken_at = now;
+    flow.is_sensor = message.is_reading() || (flow.is_sensor && message.kind == Kind::proof);
+    flow.was_brief = message.brief;
     if (!message.brief) flow.place = static_cast<std::uint16_t>(message.serial % serial_block);
     if (message.kind == Kind::proof) return;
     flow.payload_taken_at = now;

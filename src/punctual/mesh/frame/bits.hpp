@@ -73,6 +73,8 @@ public:
 
     /// Whether nothing is left but the filling of the last byte.
     [[nodiscard]] bool at_end() const { return rest_.empty(); }
+    /// What follows the byte that is being read.
+    [[nodiscard]] ByteView rest() const { return rest_; }
     [[nodiscard]] bool ok() const { return ok_; }
 
 private:

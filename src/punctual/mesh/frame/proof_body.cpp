@@ -16,21 +16,26 @@ constexpr std::uint8_t gap_code = 6;  ///< A gap has one more byte. With more th
 constexpr std::uint8_t report_code = 7;
 static_assert(number(Verdict::over_rate) < gap_code);
 
-// Above a report's verdict.
-constexpr std::size_t state_shift = 3;
-constexpr std::uint64_t of_a_valve = 7;      ///< In the place of a state.
-constexpr std::uint64_t has_meaning = 0x40;  ///< Otherwise it is a bare float.
-constexpr std::uint64_t is_spare = 0x80;
+constexpr std::size_t verdict_bits = 3;
+constexpr std::size_t state_bits = 3;
+constexpr std::uint64_t of_a_valve = 7;  ///< In the place of a state.
+constexpr std::size_t usual_hops_bits = 3;
+constexpr std::size_t usual_id_bits = 11;  ///< Of a flow's number or an address.
+/// A sibling whose number is near its signer's has only the step between the two.
+constexpr std::size_t step_bits = 4;
+constexpr int least_step = -(1 << (step_bits - 1));
+constexpr std::size_t place_bits = std::countr_zero(serial_block);
+constexpr std::size_t life_bits = 16;
+constexpr std::size_t watchdog_bits = 16;
+constexpr std::size_t digit_bits = 4;
 
-// Above the low bits of a sibling's serial.
-constexpr std::uint64_t has_verdict = serial_block;
-constexpr std::uint64_t has_block = 2 * serial_block;
+using PayloadWriter = BasicBitWriter<Payload>;
 
 // A bound is above zero, so zero can stand for none.
 std::uint8_t bound_byte(const std::optional<Duration>& bound) { return bound ? to_byte_time(*bound) : 0; }
 
-std::optional<Duration> take_bound(ByteReader& reader) {
-    const auto code = static_cast<std::uint32_t>(reader.take_uint(1));
+std::optional<Duration> take_bound(BitReader& in) {
+    const std::uint32_t code = in.take_byte();
     return code == 0 ? std::nullopt : std::optional(ByteTime::decode(code));
 }
 
@@ -50,16 +55,40 @@ std::uint64_t watchdog_code(Duration watchdog) {
     return watchdog_of(below) < watchdog ? below + 1 : below;
 }
 
-/// A byte of width, and then only the bytes that are needed.
-void put_count(Payload& payload, std::uint64_t count) {
-    const std::size_t width = bytes_for(std::bit_width(count));
-    put_uint(payload, width, 1);
-    put_uint(payload, count, width);
+/// Its hexadecimal digits, after their number less one.
+void put_count(PayloadWriter& out, std::uint64_t count) {
+    const std::size_t further_digits = (std::bit_width(count | 1) - 1) / digit_bits;
+    out.put(further_digits, digit_bits);
+    for (std::size_t digit = 0; digit <= further_digits; ++digit) out.put(count >> digit * digit_bits, digit_bits);
 }
 
-std::uint64_t take_count(ByteReader& reader) {
-    return reader.take_uint(std::min<std::size_t>(reader.take_uint(1), sizeof(std::uint64_t)));
+std::uint64_t take_count(BitReader& in) {
+    const std::uint64_t further_digits = in.take(digit_bits);
+    std::uint64_t count = 0;
+    for (std::size_t digit = 0; digit <= further_digits; ++digit) count |= in.take(digit_bits) << digit * digit_bits;
+    return count;
 }
+
+/// A flag says whether it needs more than the `usual_bits`.
+template <class Number>
+void put_small(PayloadWriter& out, Number value, std::size_t usual_bits) {
+    const auto bits = static_cast<std::uint64_t>(value);
+    out.put_flag(bits >> usual_bits != 0);
+    out.put(bits, bits >> usual_bits != 0 ? byte_bits * sizeof(Number) : usual_bits);
+}
+
+template <class Number>
+Number take_small(BitReader& in, std::size_t usual_bits) {
+    return in.take<Number>(in.take_flag() ? byte_bits * sizeof(Number) : usual_bits);
+}
+
+/// The `usual` one takes one bit.
+void put_verdict(PayloadWriter& out, Verdict verdict, Verdict usual) {
+    out.put_flag(verdict != usual);
+    if (verdict != usual) out.put(number(verdict), verdict_bits);
+}
+
+Verdict take_verdict(BitReader& in, Verdict usual) { return in.take_flag() ? in.take<Verdict>(verdict_bits) : usual; }
 
 // A sending log's first byte has its number of runs, and above that, these.
 constexpr std::size_t run_count_bits = 3;
@@ -125,21 +154,24 @@ std::optional<SendingLog> decode_log(ByteView bytes, Serial next_serial) {
 
 void put_report(Payload& payload, const ProofBody::Report& report) {
     const PathReport& path = report.path;
-    const std::uint64_t flags =
-        (report.meaning > Meaning::bare_float ? has_meaning : 0) | (report.spare ? is_spare : 0);
-    const std::uint64_t state = report.watchdog ? of_a_valve : number(report.state);
-    put_uint(payload, number(path.verdict) | state << state_shift | flags, 1);
-    payload.push_back(path.hops);
+    PayloadWriter out(payload);
+    put_verdict(out, path.verdict, Verdict::fits);
+    out.put(report.watchdog ? of_a_valve : number(report.state), state_bits);
+    out.put_flag(report.spare);
+    put_small(out, path.hops, usual_hops_bits);
     if (report.watchdog) {
-        put_uint(payload, watchdog_code(*report.watchdog), 2);
+        out.put(watchdog_code(*report.watchdog), watchdog_bits);
     } else {
-        payload.insert(payload.end(), {bound_byte(path.bound), number(path.strict_verdict)});
+        out.put(bound_byte(path.bound), byte_bits);
+        put_verdict(out, path.strict_verdict, path.verdict);
     }
-    put_uint(payload, number(path.via), 2);
-    put_count(payload, report.next_serial);
-    put_count(payload, report.boot.count);
-    put_uint(payload, report.boot.life, 2);
-    if ((flags & has_meaning) != 0) put_uint(payload, number(report.meaning), sizeof(Meaning));
+    put_small(out, path.via, usual_id_bits);
+    put_count(out, report.next_serial);
+    put_count(out, report.boot.count);
+    out.put(report.boot.life, life_bits);
+    out.put_flag(report.meaning > Meaning::bare_float);
+    if (report.meaning > Meaning::bare_float) out.put(number(report.meaning), byte_bits * sizeof(Meaning));
+    out.finish();
     if (!report.sending) return;
     SendingLog log = *report.sending;
     Buffer bytes = encoded_log(log, report.next_serial);
@@ -150,52 +182,66 @@ void put_report(Payload& payload, const ProofBody::Report& report) {
     if (payload.size() + bytes.size() <= max_payload_bytes) payload.insert(payload.end(), bytes.begin(), bytes.end());
 }
 
-bool take_report(ByteReader& reader, ProofBody::Report& report) {
+bool take_report(ByteView bytes, ProofBody::Report& report) {
     PathReport& path = report.path;
-    const std::uint64_t standing = reader.take_uint(1);
-    path.verdict = static_cast<Verdict>(low_bits(standing, state_shift));
-    report.spare = (standing & is_spare) != 0;
-    path.hops = static_cast<std::uint8_t>(reader.take_uint(1));
-    if (const std::uint64_t state = (standing & ~(has_meaning | is_spare)) >> state_shift; state == of_a_valve) {
-        report.watchdog = watchdog_of(reader.take_uint(2));
+    BitReader in(bytes);
+    path.verdict = take_verdict(in, Verdict::fits);
+    const std::uint64_t state = in.take(state_bits);
+    report.spare = in.take_flag();
+    path.hops = take_small<std::uint8_t>(in, usual_hops_bits);
+    if (state == of_a_valve) {
+        report.watchdog = watchdog_of(in.take(watchdog_bits));
     } else {
         report.state = static_cast<FlowState>(state);
-        path.bound = take_bound(reader);
-        path.strict_verdict = static_cast<Verdict>(reader.take_uint(1));
+        path.bound = take_bound(in);
+        path.strict_verdict = take_verdict(in, path.verdict);
     }
-    path.via = static_cast<Address>(reader.take_uint(2));
-    report.next_serial = take_count(reader);
-    report.boot = {.count = take_count(reader), .life = static_cast<std::uint16_t>(reader.take_uint(2))};
-    if ((standing & has_meaning) != 0) report.meaning = static_cast<Meaning>(reader.take_uint(sizeof(Meaning)));
-    if (reader.left() > 0) {
-        report.sending = decode_log(reader.take(reader.left()), report.next_serial);
+    path.via = take_small<Address>(in, usual_id_bits);
+    report.next_serial = take_count(in);
+    report.boot = {.count = take_count(in), .life = in.take<std::uint16_t>(life_bits)};
+    if (in.take_flag()) report.meaning = in.take<Meaning>(byte_bits * sizeof(Meaning));
+    if (!in.at_end()) {
+        report.sending = decode_log(in.rest(), report.next_serial);
         if (!report.sending) return false;
     }
-    return std::max(path.verdict, path.strict_verdict) <= Verdict::over_rate && report.state <= FlowState::closed &&
-           report.meaning != Meaning::unstated;
+    return in.ok() && std::max(path.verdict, path.strict_verdict) <= Verdict::over_rate &&
+           report.state <= FlowState::closed && report.meaning != Meaning::unstated;
 }
 
-void put_sibling(Payload& payload, const ProofBody::Sibling& sibling, const ProofBody::Sibling& signer) {
+void put_sibling(PayloadWriter& out, const ProofBody::Sibling& sibling, const ProofBody::Sibling& signer) {
     const int step = number(sibling.flow) - number(signer.flow);
-    const bool is_near = step != 0 && std::in_range<std::int8_t>(step);
-    const bool differs = sibling.verdict != signer.verdict;
+    const bool is_near = step >= least_step && step < -least_step;
+    out.put_flag(is_near);
+    is_near ? out.put(step - least_step, step_bits) : put_small(out, sibling.flow, usual_id_bits);
+    out.put(sibling.next_serial, place_bits);
     const bool apart = sibling.next_serial / serial_block != signer.next_serial / serial_block;
-    payload.push_back(static_cast<std::uint8_t>(is_near ? step : 0));
-    if (!is_near) put_uint(payload, number(sibling.flow), 2);
-    put_uint(payload, sibling.next_serial % serial_block | (differs ? has_verdict : 0) | (apart ? has_block : 0), 2);
-    if (differs) payload.push_back(number(sibling.verdict));
-    if (apart) put_count(payload, sibling.next_serial / serial_block);
+    out.put_flag(apart || sibling.verdict != signer.verdict);
+    if (!apart && sibling.verdict == signer.verdict) return;
+    put_verdict(out, sibling.verdict, signer.verdict);
+    out.put_flag(apart);
+    if (apart) put_count(out, sibling.next_serial / serial_block);
 }
 
-bool take_sibling(ByteReader& reader, ProofBody::Sibling& sibling, const ProofBody::Sibling& signer) {
-    const auto step = static_cast<std::int8_t>(reader.take_uint(1));
-    sibling.flow =
-        step != 0 ? static_cast<FlowId>(number(signer.flow) + step) : static_cast<FlowId>(reader.take_uint(2));
-    const std::uint64_t word = reader.take_uint(2);
-    sibling.verdict = (word & has_verdict) != 0 ? static_cast<Verdict>(reader.take_uint(1)) : signer.verdict;
-    const Serial block = (word & has_block) != 0 ? take_count(reader) : signer.next_serial / serial_block;
-    sibling.next_serial = block * serial_block + word % serial_block;
-    return sibling.verdict <= Verdict::over_rate;
+ProofBody::Sibling take_sibling(BitReader& in, const ProofBody::Sibling& signer) {
+    const FlowId flow = in.take_flag() ? static_cast<FlowId>(static_cast<std::uint16_t>(
+                                             number(signer.flow) + in.take<int>(step_bits) + least_step))
+                                       : take_small<FlowId>(in, usual_id_bits);
+    ProofBody::Sibling sibling{flow, in.take(place_bits), signer.verdict};
+    Serial block = signer.next_serial / serial_block;
+    if (in.take_flag()) {
+        sibling.verdict = take_verdict(in, signer.verdict);
+        if (in.take_flag()) block = take_count(in);
+    }
+    sibling.next_serial += block * serial_block;
+    return sibling;
+}
+
+bool take_siblings(ByteView bytes, const ProofBody::Sibling& signer, ProofBody& proof) {
+    BitReader in(bytes);
+    while (!in.at_end() && proof.siblings.size() < ProofBody::most_siblings) {
+        if (proof.siblings.emplace_back(take_sibling(in, signer)).verdict > Verdict::over_rate) return false;
+    }
+    return in.ok() && in.at_end();
 }
 
 }  // namespace
@@ -210,8 +256,10 @@ Payload encode(const ProofBody& proof, Serial serial, FlowId flow) {
     } else if (proof.fail_safes) {
         std::ranges::copy(proof.fail_safes->bytes(), std::back_inserter(payload));
     } else {
+        PayloadWriter out(payload);
         for (const ProofBody::Sibling& sibling : proof.siblings)
-            put_sibling(payload, sibling, {flow, serial, proof.verdict});
+            put_sibling(out, sibling, {flow, serial, proof.verdict});
+        out.finish();
     }
     return payload;
 }
@@ -223,7 +271,7 @@ std::optional<ProofBody> decode_proof(const Payload& payload, Serial serial, Flo
     ProofBody proof{.beat = static_cast<std::uint8_t>(first % ProofBody::beats)};
     bool sound = true;
     if (code == report_code) {
-        sound = take_report(reader, proof.report.emplace(ProofBody::Report{}));
+        sound = take_report(reader.take(reader.left()), proof.report.emplace(ProofBody::Report{}));
     } else if (code == gap_code && reader.left() > 1) {
         proof.fail_safes = FailSafeReport::from_bytes(reader.take(reader.left()));
         sound = proof.fail_safes.has_value();
@@ -231,8 +279,7 @@ std::optional<ProofBody> decode_proof(const Payload& payload, Serial serial, Flo
         proof.short_gap = ByteTime::decode(static_cast<std::uint32_t>(reader.take_uint(1)));
     } else {
         proof.verdict = static_cast<Verdict>(code);
-        while (sound && reader.left() > 0 && proof.siblings.size() < ProofBody::most_siblings)
-            sound = take_sibling(reader, proof.siblings.emplace_back(), {flow, serial, proof.verdict});
+        sound = take_siblings(reader.take(reader.left()), {flow, serial, proof.verdict}, proof);
     }
     return sound && reader.ok() && reader.left() == 0 ? std::optional(proof) : std::nullopt;
 }

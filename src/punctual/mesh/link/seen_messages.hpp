@@ -30,7 +30,7 @@ private:
     /// A bundle of receipts that its valve repeats differs from the first only in being `urgent`.
     static std::uint64_t key(const Message& message) {
         return std::uint64_t{message.tag} << 32 | std::uint64_t{number(message.flow)} << 16 |
-               (message.urgent ? serial_block : 0) | message.serial % message.serial_span();
+               (message.urgent ? serial_block : 0) | message.serial % serial_page;
     }
     Slot& slot(const Message& message) { return slots_[message.tag % slots_.size()]; }
 
