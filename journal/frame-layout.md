@@ -19,6 +19,8 @@ its time left, in 8 to 10 bits and rounded down; its payload; and a 32-bit tag. 
 Its kind says whether it set out with over 1 s of life, and its seal whether its controller may have been replaced through a gateway that it does not hear. A valve that has just started needs both.
 
 A proof has one bit for whether it speaks for priority 0 or a loop. An extra one has its flow's rank in that place. Each sibling in a heartbeat has 4 bits for its flow's distance from the signer's, or 12 for its number, and 14 for its serial. Where its tag is merged, a sensor's proof or vital reading may have only 4 bits of its serial ([heartbeats](mesh-heartbeats.md)).
+A whole receipt's payload is its command's. A bundle has a count, and then each one's age in a byte and its payload. The last has no age. [Bare receipts](bare-receipts.md) have only the ages, and then a CRC-16 of the payloads.
+The length tells the two apart. Two bytes are too short for FF1, and go through six Feistel rounds of it.
 A valve's fail-safe actions travel as a proof, with their ages. A grant tells the valve that they are stored.
 
 An acknowledgement is usually the standard's 5 bytes. A long one has 6 bytes of news and a 24-bit tag. The news is the onward path's delay statistics, its queues, and which flows are shed.

@@ -127,6 +127,7 @@ void Rig::open(const FlowSpec& flow) {
 }
 
 void Rig::command(const FlowSpec& flow, Serial serial, bool in_doubt, bool urgent) {
+    gateway.commands[{flow.id, serial}] = numbered(serial);
     root->send_command(now, flow.id, serial, numbered(serial), now + flow.deadline, {true, in_doubt, urgent});
 }
 

@@ -454,16 +454,49 @@ TEST_F(CrowdedReceipts, OfAnEarlierTermAreNotRepeatedBesideTheNextControllersFir
     EXPECT_EQ(drops.count(DropReason::bad_tag), 0);
 }
 
-TEST_F(CrowdedReceipts, OfLongCommandsGoAtOnceSinceARelaysSlotMayHoldNoBundle) {
-    flow.payload_bytes = 16;
-    open(flow);
-    run_for(5s);
-    for (Serial serial = 0; serial < 4; ++serial) {
-        root->send_command(now, flow.id, serial, Payload(flow.payload_bytes, 1), now + flow.deadline,
-                           {true, serial == 0});
-        run_for(250ms);
-        EXPECT_EQ(gateway.arrivals.size(), serial + 1);
+TEST_F(CrowdedReceipts, ThatNoGatewayCouldCompleteAreRepeatedWithTheirPayloads) {
+    ASSERT_THAT(receipts_after({0, 1, 2}), ElementsAre(1, 1, 1));
+    command(flow, 3, false);
+    gateway.commands.clear();
+    run_for(250ms);
+    ASSERT_EQ(gateway.arrivals.size(), 1);
+    command(flow, 4, true);
+    run_for(20ms);
+    ASSERT_EQ(gateway.arrivals.size(), 4);
+    for (const Arrival& receipt : gateway.arrivals) EXPECT_EQ(receipt.payload, numbered(receipt.serial));
+}
+
+TEST_F(CrowdedReceipts, ConfirmNoOtherPayloadThanTheValveObeyed) {
+    ASSERT_THAT(receipts_after({0, 1, 2}), ElementsAre(1, 1, 1));
+    gateway.commands[{flow.id, 2}] = numbered(9);
+    command(flow, 3, false);
+    run_for(1s);
+    EXPECT_EQ(gateway.arrivals.size(), 1);
+}
+
+class CrowdedReceiptsOfLongCommands : public CrowdedReceipts {
+protected:
+    std::vector<std::size_t> receipts_after_four(bool in_doubt) {
+        flow.payload_bytes = 16;
+        open(flow);
+        run_for(5s);
+        std::vector<std::size_t> counts;
+        for (Serial serial = 0; serial < 4; ++serial) {
+            const Payload& payload = gateway.commands[{flow.id, serial}] = Payload(flow.payload_bytes, 1);
+            root->send_command(now, flow.id, serial, payload, now + flow.deadline, {true, in_doubt || serial == 0});
+            run_for(100ms);
+            counts.push_back(gateway.arrivals.size());
+        }
+        return counts;
     }
+};
+
+TEST_F(CrowdedReceiptsOfLongCommands, GoAtOnceIfWholeSinceARelaysSlotMayHoldNoBundle) {
+    EXPECT_THAT(receipts_after_four(true), ElementsAre(1, 2, 3, 4));
+}
+
+TEST_F(CrowdedReceiptsOfLongCommands, GoInThreesIfBare) {
+    EXPECT_THAT(receipts_after_four(false), ElementsAre(1, 1, 1, 4));
 }
 
 TEST_F(CrowdedReceipts, OfASlowValveGoAtOnce) { EXPECT_THAT(receipts_after({0, 1, 2}, 600ms), ElementsAre(1, 2, 3)); }

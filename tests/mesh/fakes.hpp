@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <vector>
 
 #include "punctual/core/random.hpp"
@@ -86,6 +87,13 @@ struct Drops final : DropSink {
 
 struct GatewayLog final : RootListener {
     void on_arrival(Instant /*now*/, const Arrival& arrival) override { arrivals.push_back(arrival); }
+    void on_bare_receipts(Instant now, const BareReceipts& bare) override {
+        const auto whole = bare.completed([&](FlowId flow, Serial serial) {
+            const auto found = commands.find({flow, serial});
+            return found != commands.end() ? &found->second : nullptr;
+        });
+        for (const Arrival& receipt : whole.value_or(std::vector<Arrival>{})) on_arrival(now, receipt);
+    }
     void on_proof(Instant /*now*/, const Proof& proof) override { proofs.push_back(proof); }
     void on_fail_safes(Instant /*now*/, const std::vector<FailSafeEvidence>& actions) override {
         fail_safe_reports.push_back(actions);
@@ -94,6 +102,7 @@ struct GatewayLog final : RootListener {
                        Duration /*cost*/) override {}
     void on_serial_news(FlowId /*flow*/, Serial serial) override { serial_news.push_back(serial); }
 
+    std::map<std::pair<FlowId, Serial>, Payload> commands;  ///< Those whose bare receipts it can complete.
     std::vector<Arrival> arrivals;
     std::vector<Proof> proofs;
     std::vector<std::vector<FailSafeEvidence>> fail_safe_reports;

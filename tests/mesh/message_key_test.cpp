@@ -41,6 +41,24 @@ TEST(MessageKeys, DoNotShowThatAValueIsSteadyOrThatAReceiptRepeatsItsCommand) {
     }
 }
 
+TEST(MessageKeys, HideEvenTheTwoBytesOfALoneBareReceiptWhenItsSerialIsUsedTwice) {
+    const MessageKey own(derive_keys(plant_key, device_address, 0).device);
+    const auto sealed_check = [&](Serial serial, const Payload& check) {
+        const Message receipt = make_message(Kind::receipt, valve_flow, serial, check, start, own);
+        EXPECT_EQ(own.open(receipt, valve_flow).payload, check);
+        return ByteReader(view(receipt.payload)).take_uint(2);
+    };
+    std::set<std::uint64_t> steady;
+    std::set<std::uint64_t> differences;
+    for (Serial serial = 0; serial < 1000; ++serial) {
+        steady.insert(sealed_check(serial, {1, 2}));
+        differences.insert(sealed_check(serial, {1, 2}) ^ sealed_check(serial, {1, 3}));
+    }
+    // Of 1,000 random numbers of 16 bits, 8 repeat an earlier one.
+    EXPECT_GT(steady.size(), 970);
+    EXPECT_GT(differences.size(), 970);
+}
+
 // Two controllers may draw one term, and a device may lose its boot counter. A keystream would then give the difference
 // of two payloads away: here, one bit.
 TEST(MessageKeys, GiveNothingAwayWhenASerialIsUsedTwice) {

@@ -192,6 +192,32 @@ TEST_F(Sinks, DoNotTakeABundleForOneReceiptOrOneReceiptForABundle) {
     EXPECT_FALSE(take(single));
 }
 
+TEST_F(Sinks, TellBareReceiptsFromWholeOnesOfEverySize) {
+    Serial serial = 0;
+    for (const bool is_bare : {false, true}) {
+        for (std::size_t bytes = min_payload_bytes; bytes <= max_payload_bytes; ++bytes) {
+            for (std::size_t count = 1; count <= (is_bare ? most_bundled : most_bundled_of(bytes)); ++count) {
+                Receipts receipts;
+                log.arrivals.clear();
+                while (receipts.size() < count) {
+                    const Payload payload(bytes, static_cast<std::uint8_t>(++serial));
+                    if (is_bare) log.commands[{valve_flow.id, serial}] = payload;
+                    receipts.push_back({.serial = serial, .payload = payload, .at = start, .is_bare = is_bare});
+                }
+                Message message = to_message(receipts, valve_flow, key);
+                EXPECT_EQ(message.payload.size() == count + 1, is_bare);
+                message.serial %= serial_block;
+                ASSERT_TRUE(sink.on_message(start + 1ms, message));
+                ASSERT_EQ(log.arrivals.size(), count);
+                for (std::size_t place = 0; place < count; ++place) {
+                    EXPECT_EQ(log.arrivals[place].serial, receipts[place].serial);
+                    EXPECT_EQ(log.arrivals[place].payload, receipts[place].payload);
+                }
+            }
+        }
+    }
+}
+
 TEST_F(Sinks, RefuseADeviceWithAnotherDeadlineOrAReplacedKey) {
     flow.deadline *= 2;
     EXPECT_FALSE(take(sent(Kind::reading, 1)));

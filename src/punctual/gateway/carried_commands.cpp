@@ -16,13 +16,19 @@ constexpr const char* page_prefix = "carried/";
 
 }  // namespace
 
-CarriedCommands::CarriedCommands(const Notes& notes, const Ports& ports) : ports_(ports) {
+CarriedCommands::CarriedCommands(Instant now, const Notes& notes, const Ports& ports) : ports_(ports) {
     for (const auto& [name, note] : notes) {
         if (!name.starts_with(page_prefix)) continue;
         Page& page = pages_[name];
         using Rows = std::vector<wire::HistoryRow>;
-        for (wire::HistoryRow& row : from_note<Rows>(note).value_or(Rows{})) page.push_back({.row = std::move(row)});
+        for (wire::HistoryRow& row : from_note<Rows>(note).value_or(Rows{}))
+            page.push_back(keep({.forget_at = now + longest_memory, .row = std::move(row)}));
     }
+}
+
+CarriedCommands::Commands::iterator CarriedCommands::keep(Carried command) {
+    const std::pair key(command.row.flow, command.row.serial);
+    return commands_.emplace(key, std::move(command));
 }
 
 void CarriedCommands::add(Instant now, const Clients::Client& issuer, const FlowSpec& flow, wire::HistoryRow row) {
@@ -33,12 +39,29 @@ void CarriedCommands::add(Instant now, const Clients::Client& issuer, const Flow
 }
 
 void CarriedCommands::add_copy(Instant now, wire::CarriedCommand command) {
-    new_page_.push_back({.controller = command.controller,
-                         .sent_by = command.sent_by,
-                         .forget_at = now + command.outcome_within + writing_time,
-                         .store_at = now + longest_outcome + writing_time,
-                         .row = std::move(command.row)});
+    new_page_.push_back(keep({.controller = command.controller,
+                              .sent_by = command.sent_by,
+                              .forget_at = now + command.outcome_within + writing_time,
+                              .store_at = now + longest_outcome + writing_time,
+                              .row = std::move(command.row)}));
     if (new_page_.size() == full_page) save_new_page();
+}
+
+void CarriedCommands::learn(Instant now, const wire::HistoryRow& row) {
+    learnt_.push_back(keep({.forget_at = now + longest_memory, .has_row = true, .row = row}));
+}
+
+const Payload* CarriedCommands::payload_of(FlowId flow, Serial serial) const {
+    const auto [first, end] = commands_.equal_range({flow, serial});
+    return first != end ? &std::prev(end)->second.row.payload : nullptr;
+}
+
+wire::KnownCommands CarriedCommands::answer(const wire::CommandsWanted& wanted) const {
+    wire::KnownCommands known;
+    for (auto next = commands_.lower_bound({wanted.flow, wanted.first});
+         next != commands_.end() && next->first <= std::pair(wanted.flow, wanted.last); ++next)
+        known.rows.push_back(next->second.row);
+    return known;
 }
 
 void CarriedCommands::send_to_peers(Instant now, const wire::CarriedCommand& command) {
@@ -62,7 +85,7 @@ void CarriedCommands::save_new_page() {
     while (pages_.contains(page_prefix + std::to_string(place))) ++place;
     const std::string name = page_prefix + std::to_string(place);
     std::vector<std::reference_wrapper<const wire::HistoryRow>> rows;
-    for (const Carried& command : new_page_) rows.emplace_back(command.row);
+    for (const Commands::iterator command : new_page_) rows.emplace_back(command->second.row);
     ports_.log.set_passing_note(name, to_note(rows));
     pages_[name] = std::exchange(new_page_, {});
 }
@@ -81,7 +104,8 @@ void CarriedCommands::tick(Instant now) {
     }
     for (auto& [name, page] : pages_) {
         std::vector<wire::HistoryRow> orphans;
-        for (Carried& command : page) {
+        for (const Commands::iterator entry : page) {
+            Carried& command = entry->second;
             if (command.has_row) continue;
             const auto issuer = written.find(command.controller);
             if (issuer != written.end() && command.sent_by && *command.sent_by < issuer->second) {
@@ -92,9 +116,18 @@ void CarriedCommands::tick(Instant now) {
                 orphans.push_back(command.row);
             }
         }
-        std::erase_if(page, [now](const Carried& command) { return command.has_row && now >= command.forget_at; });
+        forget_old(now, page);
         ports_.replicator.add(now, orphans, {});
     }
+    forget_old(now, learnt_);
+}
+
+void CarriedCommands::forget_old(Instant now, Page& page) {
+    std::erase_if(page, [&](Commands::iterator entry) {
+        const bool is_over = entry->second.has_row && now >= entry->second.forget_at;
+        if (is_over) commands_.erase(entry);
+        return is_over;
+    });
 }
 
 }  // namespace punctual

@@ -13,8 +13,13 @@ namespace punctual {
 /// row is written. They store it in history only if the controller falls silent or is too long about that, or if they
 /// find the note at a start.
 /// See journal/carried-commands.md.
+///
+/// They also keep it in memory for as long as its receipt can come, which may be without the payload.
 class CarriedCommands {
 public:
+    /// No receipt is of a command that is older than this, and none is kept for longer on a receipt's account.
+    static constexpr Duration longest_memory = longest_life + 3s;
+
     struct Ports {
         BatchLog& log;
         Ring& ring;
@@ -23,11 +28,16 @@ public:
         const Clients& clients;
     };
 
-    CarriedCommands(const Notes& notes, const Ports& ports);
+    CarriedCommands(Instant now, const Notes& notes, const Ports& ports);
 
     /// Call it before the command goes to the mesh.
     void add(Instant now, const Clients::Client& issuer, const FlowSpec& flow, wire::HistoryRow row);
     void add_copy(Instant now, wire::CarriedCommand command);
+    /// Keeps a command of which a peer has told, and which is not this gateway's to store.
+    void learn(Instant now, const wire::HistoryRow& row);
+    /// Null if it is not known. Of several commands with that serial, it is the one that was learnt last.
+    [[nodiscard]] const Payload* payload_of(FlowId flow, Serial serial) const;
+    [[nodiscard]] wire::KnownCommands answer(const wire::CommandsWanted& wanted) const;
     /// Call it at each beat, and before the disk is closed.
     void tick(Instant now);
 
@@ -35,17 +45,22 @@ private:
     struct Carried {
         std::optional<std::uint64_t> controller;  ///< As in its `Hello`. None if the command is from before this start.
         std::optional<Instant> sent_by;           ///< On that controller's clock.
-        Instant forget_at = Instant::min();       ///< At the earliest.
+        Instant forget_at;                        ///< At the earliest.
         Instant store_at;                         ///< Unless its controller has written its row by then.
         bool has_row = false;                     ///< In history.
         wire::HistoryRow row;
     };
-    using Page = std::vector<Carried>;
+    using Commands = std::multimap<std::pair<FlowId, Serial>, Carried>;
+    using Page = std::vector<Commands::iterator>;
 
+    Commands::iterator keep(Carried command);
     void send_to_peers(Instant now, const wire::CarriedCommand& command);
     void save_new_page();
+    void forget_old(Instant now, Page& page);
 
     Ports ports_;
+    Commands commands_;
+    Page learnt_;  ///< Those that are in no note.
     Page new_page_;
     /// Each has the commands of one beat, and is written once, as the note of that name.
     std::map<std::string, Page> pages_;

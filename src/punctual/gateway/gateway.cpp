@@ -34,6 +34,7 @@ public:
     }
 
     void on_arrival(Instant now, const Arrival& arrival) override { wired.on_arrival(now, arrival); }
+    void on_bare_receipts(Instant now, const BareReceipts& bare) override { wired.on_bare_receipts(now, bare); }
     void on_proof(Instant now, const Proof& proof) override { wired.on_proof(now, proof); }
     void on_fail_safes(Instant now, const std::vector<FailSafeEvidence>& actions) override {
         wired.on_fail_safes(now, actions);

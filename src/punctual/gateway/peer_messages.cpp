@@ -35,6 +35,7 @@ void WiredSide::Parts::on_peer_link(Instant now, LinkId link, Address peer) {
         if (!blocks.empty()) to_peers.send(link, wire::SerialBlocks{std::move(blocks)});
     }
     checkpoints.on_peer_link(peer);
+    receipts.on_link_up(peer);
     quorum.poll(now, peer);
 }
 
@@ -56,7 +57,21 @@ bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, w
                        last_arrivals.add_copies(now, batch);
                        valves.add_copies(now, batch);
                    },
-                   [&](wire::CarriedCommand& command) { carried.add_copy(now, std::move(command)); },
+                   [&](wire::CarriedCommand& command) {
+                       const FlowId valve = command.row.flow;
+                       carried.add_copy(now, std::move(command));
+                       receipts.on_command(now, valve);
+                   },
+                   [&](const wire::CommandsWanted& wanted) {
+                       if (const wire::KnownCommands known = carried.answer(wanted); !known.rows.empty())
+                           to_peers.send(link, known);
+                   },
+                   [&](const wire::KnownCommands& known) {
+                       for (const wire::HistoryRow& row : known.rows) {
+                           carried.learn(now, row);
+                           receipts.on_command(now, row.flow);
+                       }
+                   },
                    [&](const wire::Synced& synced) { replicator.on_synced(now, synced.id, peer); },
                    [&](const wire::Ping& ping) {
                        to_peers.send(link, wire::Pong{ping.sent_at, ports.wall_clock.utc(now),

@@ -18,6 +18,7 @@
 #include "punctual/gateway/history_scanner.hpp"
 #include "punctual/gateway/lists_exchange.hpp"
 #include "punctual/gateway/mesh_peers.hpp"
+#include "punctual/gateway/receipt_completer.hpp"
 #include "punctual/gateway/renewals.hpp"
 #include "punctual/gateway/repair.hpp"
 #include "punctual/gateway/replicator.hpp"
@@ -45,6 +46,7 @@ struct WiredSide::Parts {
     void share_blocks(Instant now);
     void report(Instant now, const std::string& not_ready);
     [[nodiscard]] wire::ChangeProgress progress(Instant now) const;
+    void on_arrival(Instant now, const Arrival& arrival);
     void on_synced(Instant now, const BatchId& batch, BatchLog::Source source);
     void on_safe(Instant now, const std::vector<Arrival>& arrivals);
     void spread_directory(Instant now);
@@ -91,7 +93,8 @@ struct WiredSide::Parts {
     Repair repair;
     Clients clients;
     HistoryScanner scanner{log, stores, clock, clients, to_clients};
-    CarriedCommands carried{notes_at_start, {log, ring, ports.wire, replicator, clients}};
+    CarriedCommands carried;
+    ReceiptCompleter receipts{{carried, ring, ports.drops, std::bind_front(&Parts::on_arrival, this)}};
     ValveMemory valves;
     FailSafeKeeper fail_safes{{config, directory, clock, replicator, valves, clients, ports.mesh}};
     OwnerBook owners{[this](LinkId link, const wire::Owners& news) { to_clients.send(link, news); }};

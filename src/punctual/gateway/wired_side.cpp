@@ -45,6 +45,7 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
       repair(config, log, ring, stores, clock, counters),
       clients(to_clients, [this](Instant at, const Peer& client,
                                  const std::string& why) { audit.refuse(at, client.name, "turned away: " + why); }),
+      carried(now, notes_at_start, {log, ring, ports.wire, replicator, clients}),
       valves(now, notes_at_start, ports.store, {log, directory, clock, clients}),
       checkpoints(config, notes_at_start, {log, directory, serial_blocks, stores, ring, clients, owners, to_clients}),
       quorum(ring, [this] { return checkpoints.whole(); }),
@@ -126,6 +127,7 @@ void WiredSide::Parts::tick(Instant now) {
 
     for (const LinkId link : clients.take_expired(now)) ports.wire.close(link);
     carried.tick(now);
+    receipts.tick(now);
     revocations.tick(now);
     access.tick(now);
     // A message stands in for its device's heartbeat, and a lease has no time to spare for slow disks.
@@ -209,6 +211,16 @@ void WiredSide::Parts::report(Instant now, const std::string& not_ready) {
         counters.trouble = "it is being added or removed, and has no cell until `punctual apply` has finished";
 }
 
+void WiredSide::Parts::on_arrival(Instant now, const Arrival& arrival) {
+    const FlowSpec* flow = directory.find(arrival.flow);
+    if (flow == nullptr) return;
+    if (flow->direction == Direction::up && boots.is_used(flow->device, arrival.serial))
+        return ports.drops.on_drop(arrival.flow, DropReason::duplicate);
+    const Duration life = flow->deadline + (flow->direction == Direction::down ? timing::receipt_wait : 0us);
+    const std::uint8_t verdict = grants.is_admitted(arrival.flow) ? wire::heard_admitted : wire::heard_unadmitted;
+    replicator.add(now, arrival, arrival.sent_after + life, flow->direction == Direction::up ? verdict : 0);
+}
+
 void WiredSide::Parts::on_synced(Instant now, const BatchId& batch, BatchLog::Source source) {
     if (source == BatchLog::Source::own) replicator.on_synced(now, batch, config.address);
     const Ring::Member* origin = source == BatchLog::Source::peer ? ring.find(batch.stream.origin) : nullptr;
@@ -272,15 +284,13 @@ WiredSide::WiredSide(Instant now, GatewayConfig config, const WiredPorts& ports)
 
 WiredSide::~WiredSide() = default;
 
-void WiredSide::on_arrival(Instant now, const Arrival& arrival) {
-    const FlowSpec* flow = parts_->directory.find(arrival.flow);
-    if (flow == nullptr) return;
-    if (flow->direction == Direction::up && parts_->boots.is_used(flow->device, arrival.serial))
-        return parts_->ports.drops.on_drop(arrival.flow, DropReason::duplicate);
-    const Duration life = flow->deadline + (flow->direction == Direction::down ? timing::receipt_wait : 0us);
-    const std::uint8_t verdict =
-        parts_->grants.is_admitted(arrival.flow) ? wire::heard_admitted : wire::heard_unadmitted;
-    parts_->replicator.add(now, arrival, arrival.sent_after + life, flow->direction == Direction::up ? verdict : 0);
+void WiredSide::on_arrival(Instant now, const Arrival& arrival) { parts_->on_arrival(now, arrival); }
+
+void WiredSide::on_bare_receipts(Instant now, const BareReceipts& bare) {
+    const FlowSpec* flow = parts_->directory.find(bare.receipts.back().flow);
+    // They stand in for their valve's heartbeat, which can't wait for their payloads.
+    if (flow != nullptr && !parts_->receipts.add(now, bare))
+        parts_->clients.add(now, sign_of_life(bare.receipts.back(), *flow));
 }
 
 void WiredSide::on_fail_safes(Instant now, const std::vector<FailSafeEvidence>& actions) {

@@ -54,6 +54,7 @@ public:
     ~WiredSide() override;
 
     void on_arrival(Instant now, const Arrival& arrival) override;
+    void on_bare_receipts(Instant now, const BareReceipts& bare) override;
     void on_proof(Instant now, const Proof& proof) override;
     void on_fail_safes(Instant now, const std::vector<FailSafeEvidence>& actions) override;
     void on_route_down(Instant now, FlowId flow, const std::optional<PathReport>& path, Duration cost) override;

@@ -5,6 +5,7 @@
 #include <tuple>
 #include <vector>
 
+#include "punctual/core/bare_receipts.hpp"
 #include "punctual/core/directory.hpp"
 #include "punctual/core/drops.hpp"
 #include "punctual/core/evidence.hpp"
@@ -26,6 +27,8 @@ public:
     virtual ~RootListener() = default;
     /// Most copies are removed before this, but not all, and another gateway may hear the same one.
     virtual void on_arrival(Instant now, const Arrival& arrival) = 0;
+    /// Likewise. Their commands may have gone through any gateway.
+    virtual void on_bare_receipts(Instant now, const BareReceipts& bare) = 0;
     virtual void on_proof(Instant now, const Proof& proof) = 0;
     /// Some of one valve's, oldest first. It repeats them, to any gateway, until `Root::confirm` has reached it.
     virtual void on_fail_safes(Instant now, const std::vector<FailSafeEvidence>& actions) = 0;

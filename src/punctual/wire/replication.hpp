@@ -55,6 +55,20 @@ struct CarriedCommand {
     static auto fields(auto& self) { return std::tie(self.controller, self.outcome_within, self.row, self.sent_by); }
 };
 
+/// The sender has receipts for these serials, without their payloads: see `ReceiptCompleter`.
+struct CommandsWanted {
+    FlowId flow{};
+    Serial first = 0;
+    Serial last = 0;
+    static auto fields(auto& self) { return std::tie(self.flow, self.first, self.last); }
+};
+
+/// Answers `CommandsWanted`, if the sender has any of them.
+struct KnownCommands {
+    std::vector<HistoryRow> rows;
+    static auto fields(auto& self) { return std::tie(self.rows); }
+};
+
 /// Names the sender's directory. Whichever end has the higher one sends it.
 struct DirectoryStamp {
     std::uint64_t version = 0;
@@ -197,9 +211,10 @@ struct StoredSwitch {
     static auto fields(auto& self) { return std::tie(self.keys); }
 };
 
-using ToPeer = std::variant<Batch, Synced, Ping, Pong, Offer, Want, Page, SerialBlocks, DirectoryStamp, DirectoryUpdate,
-                            BootCounts, Revoked, Checkpoints, PeerCustody, MeshBytes, Poll, PollAnswer, DirectorySaved,
-                            PlantKeys, AdoptedStreams, StoredSwitch, HighestTerms, CarriedCommand>;
+using ToPeer =
+    std::variant<Batch, Synced, Ping, Pong, Offer, Want, Page, SerialBlocks, DirectoryStamp, DirectoryUpdate,
+                 BootCounts, Revoked, Checkpoints, PeerCustody, MeshBytes, Poll, PollAnswer, DirectorySaved, PlantKeys,
+                 AdoptedStreams, StoredSwitch, HighestTerms, CarriedCommand, CommandsWanted, KnownCommands>;
 
 }  // namespace punctual::wire
 

@@ -33,13 +33,27 @@ WideCipher::Tweak tweak_of(const Message& message, const FlowSpec& flow, Meaning
     return tweak;
 }
 
+/// Two bytes are too short for the cipher, so they go through a Feistel network that has it as its round function.
+void run_on_two_bytes(const WideCipher& cipher, const WideCipher::Tweak& tweak, bool enciphers, PayloadBytes& bytes) {
+    constexpr int rounds = 6;
+    for (int step = 0; step < rounds; ++step) {
+        const auto round = static_cast<std::uint8_t>(enciphers ? step : rounds - 1 - step);
+        WideCipher::Text text{round, bytes[round % 2], 0};
+        cipher.encipher(tweak, text);
+        bytes[1 - round % 2] ^= text.front();
+    }
+}
+
 /// Enciphers or deciphers what is secret of a payload that goes up. A proof's first byte is not, since its beat is
-/// needed for its tag. Only a plain heartbeat or word of a gap is too short for the cipher, and neither is a secret.
-void on_hidden_part(Kind kind, PayloadBytes& payload, const auto& run_cipher) {
+/// needed for its tag. A plain heartbeat or word of a gap is too short for the cipher, and neither is a secret.
+void run_on_hidden_part(const WideCipher& cipher, const WideCipher::Tweak& tweak, bool enciphers, Kind kind,
+                        PayloadBytes& payload) {
+    // The check in a lone bare receipt would betray its command's value.
+    if (kind == Kind::receipt && payload.size() == 2) return run_on_two_bytes(cipher, tweak, enciphers, payload);
     const std::size_t clear = kind == Kind::proof ? 1 : 0;
     if (payload.size() < clear + WideCipher::least_text_bytes) return;
     WideCipher::Text text(payload.begin() + clear, payload.end());
-    run_cipher(text);
+    enciphers ? cipher.encipher(tweak, text) : cipher.decipher(tweak, text);
     std::ranges::copy(text, payload.begin() + clear);
 }
 
@@ -98,9 +112,7 @@ MessageKey::MessageKey(const Key& device_key, std::string_view flow_name) : ciph
 void MessageKey::seal(Message& message, const FlowSpec& flow, Meaning meaning) const {
     const auto trace = static_cast<std::uint32_t>(message.serial % Contents::traces);
     if (!message.goes_down()) {
-        on_hidden_part(message.kind, message.payload, [&](WideCipher::Text& text) {
-            cipher_.encipher(payload_tweak(message, flow, meaning, trace), text);
-        });
+        run_on_hidden_part(cipher_, payload_tweak(message, flow, meaning, trace), true, message.kind, message.payload);
         message.tag = tag_for(message, flow, message.serial, meaning);
         return;
     }
@@ -128,9 +140,8 @@ Contents MessageKey::open(const Message& message, const FlowSpec& flow, Meaning 
     cipher_.decipher(tag_tweak(message, flow, meaning), text);
     contents.trace = head_of(text);
     contents.payload.assign(message.payload.begin(), message.payload.end());
-    on_hidden_part(message.kind, contents.payload, [&](WideCipher::Text& hidden) {
-        cipher_.decipher(payload_tweak(message, flow, meaning, contents.trace), hidden);
-    });
+    run_on_hidden_part(cipher_, payload_tweak(message, flow, meaning, contents.trace), false, message.kind,
+                       contents.payload);
     return contents;
 }
 
