@@ -1,9 +1,21 @@
-# Lesser valves with tiny budgets get a vital valve marked (open)
+# Lesser valves' trials got a vital valve marked, and then starved it
 
-- **Found by** the tester of the last fixes, a model.
-- **Showed as** a promised share of 0 to 0.47 for a valve of priority 0, in four simulated runs beside ten valves of priority 3 at 100 ms and q = 0.9985. **0.4.0 has 1.00**, since it starves those ten. With q = 0.999 and D = 120 ms, one live run gave the sensors 0.11, against 0.82.
-- **Cause,** by the tester's guess. [Lent appointments](../idle-appointments.md) bring those valves answers, so they start ordinary trials, whose commands go by their bounds and past the lots.
-- **What failed.** [Two filters](hopeless-valves-got-endless-trials.md) on the trials for lack of answers each moved the harm to a neighbouring case.
-- **Why lending stays.** Without it an ordinary marked valve gets no command for minutes. This bug takes several fast valves that can hardly be admitted, and its victims are marked, not silent.
-- **What a fix needs.** No trial's air for a flow whose row rules admission out, and trials that yield to a higher priority.
-- **Test.** `KnownIssueLesserOnesWithTinyBudgetsTakeTrialsThatGetAVitalOneMarked`.
+- **Found by** the tester of the fixes for starved valves, a model.
+- **Showed as** a promised share of 0 to 0.47 for a valve of priority 0, beside ten valves of priority 3 at 100 ms and q = 0.9985. 0.4.0 has 1.00, since it starves those ten.
+- **Causes.** The tester guessed at ordinary trials, and a trace of the controller's verdicts showed two causes.
+  1. The ten kept the last relay deaf, so its hop warned. A fast flow keeps a trial's air under a warning, and a slow one does not. So the ten had that air for 65% of the time, and the vital valve's commands were spare. Those missed, which kept it marked.
+  2. A budget of three misses lacks answers every few commands. Each answer then began a new trial, with air and no rest.
+- **Fix,** in `Flow::run_trial`. Under a hop's warning, a valve keeps its air if it has priority 0, whatever its pace. A lesser valve whose budget can't outlast an answer gets one trial with air, and then has to prove itself in spare room.
+
+| in the story's line of three hops | the vital valve is promised throughout | share of its commands that arrive |
+|---|---|---|
+| before | 0 of 8 seeds | 0.13 to 0.69 |
+| the first rule alone | 15 of 30 | |
+| both | 24 of 24 | 0.99 to 1.00 |
+| before, with q = 0.9 for the ten, which are then admitted | 0 of 8 | 0.05 to 0.51 |
+| the first rule, likewise | 2 of 6 | 0.62 to 1.00, and over 0.95 on 25 of 30 |
+
+- **What failed.** [Two filters](hopeless-valves-got-endless-trials.md) on the trials for lack of answers had each moved the harm to a neighbouring case. Only taking the air from warned lesser valves left the vital one with a fifth of its commands on half of the seeds with q = 0.9. Six lucky seeds made the first rule look sufficient.
+- **Cost.** The first rule moved the share by -0.26 ± 0.24 points on 30 small plants, and by +0.31 ± 0.74 on 14 further lossy skids (`tools/compare_builds.py`). Lesser valves that are warned get fewer commands through, and return later.
+- **Still open.** Lesser valves that are admitted can keep a relay so busy that the vital one is marked. No level sheds commands (N46). `KnownIssueAdmittedLesserOnesKeepARelaySoBusyThatAVitalOneIsMarked`.
+- **Tests.** `StarvedValves.LesserOnesWithTinyBudgetsTakeNoTrialsThatGetAVitalOneMarked` and `AVitalOneGetsItsCommandsThoughLesserOnesKeepItsRelayBusy`.

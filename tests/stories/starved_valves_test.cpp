@@ -23,6 +23,17 @@ protected:
         return flow(3, 0, {.direction = Direction::down, .period = period, .deadline = own, .q = q, .priority = 0});
     }
 
+    /// Behind the same repeaters.
+    DeviceIndexes ten_lesser_valves(double q) {
+        DeviceIndexes devices;
+        for (int place = 1; place <= 10; ++place) {
+            devices.push_back(device_of(
+                flow(3, 0.02 * place,
+                     {.direction = Direction::down, .period = 100ms, .deadline = 250ms, .q = q, .priority = 3})));
+        }
+        return devices;
+    }
+
     std::vector<FlowId> sensors_;
 };
 
@@ -79,17 +90,31 @@ TEST_F(StarvedValves, OneWhoseBudgetCannotOutlastAnAnswerGetsNoTrialsForLackOfAn
     EXPECT_THAT(arrived(valve, 50s, 70s), testing::AnyOf(testing::Lt(0.1), testing::Gt(0.9)));
 }
 
-TEST_F(StarvedValves, KnownIssueLesserOnesWithTinyBudgetsTakeTrialsThatGetAVitalOneMarked) {
+TEST_F(StarvedValves, LesserOnesWithTinyBudgetsTakeNoTrialsThatGetAVitalOneMarked) {
     const FlowId vital = valve_among_sensors(250ms, 250ms, 0.99, 120ms);
-    DeviceIndexes lesser;
-    for (int place = 1; place <= 10; ++place) {
-        lesser.push_back(device_of(
-            flow(3, 0.02 * place,
-                 {.direction = Direction::down, .period = 100ms, .deadline = 250ms, .q = 0.9985, .priority = 3})));
-    }
+    const DeviceIndexes lesser = ten_lesser_valves(0.9985);
     for (const Duration at : {30s, 40s}) happens(at, 2500ms, event::Pause{lesser});
     begin(103s);
     end();
+    expect_on_most_seeds(held(vital, 60s, 100s) ? 1 : 0, wrong_on_3_in_100,
+                         {.right = testing::Eq(1), .at_worst = testing::Eq(0)});
+}
+
+TEST_F(StarvedValves, AVitalOneGetsItsCommandsThoughLesserOnesKeepItsRelayBusy) {
+    const FlowId vital = valve_among_sensors(250ms, 250ms, 0.99, 120ms);
+    ten_lesser_valves(0.9);
+    begin(103s);
+    // The relay has no room for all of them, so some stay marked.
+    end_and_count_late_returns();
+    expect_on_most_seeds(arrived(vital, 60s, 100s), wrong_on_8_in_100,
+                         {.right = testing::Gt(0.6), .at_worst = testing::Ge(0)});
+}
+
+TEST_F(StarvedValves, KnownIssueAdmittedLesserOnesKeepARelaySoBusyThatAVitalOneIsMarked) {
+    const FlowId vital = valve_among_sensors(250ms, 250ms, 0.99, 120ms);
+    ten_lesser_valves(0.99);
+    begin(103s);
+    end_and_count_late_returns();
     expect_on_some_seeds(held(vital, 60s, 100s) ? 1 : 0, {.seeds = 1, .most_wrong = 1},
                          {.right = testing::Eq(1), .at_worst = testing::Eq(0)}, 12);
 }

@@ -312,11 +312,13 @@ bool Flow::misses_too_often(Lookout& lookout) {
 
 Cause Flow::run_trial(Lookout& lookout, Cause trouble) {
     // While old misses age, or a hop warns a fast flow, the path can prove itself.
-    const bool only_warned = trouble == Cause::weak_link && !path_.weak() && pace_.last() <= fast_pace;
+    const bool warned = trouble == Cause::weak_link && !path_.weak();
+    const bool only_warned = warned && pace_.last() <= fast_pace;
     // A valve that sends its whole budget within its deadline and a receipt's way would lack answers on any path.
     constexpr Duration receipts_way = 200ms;
-    const bool lacks_answers = trouble == Cause::budget_spent && spec_.direction == Direction::down &&
-                               budget_ * pace_.declared() > spec_.deadline + receipts_way &&
+    const bool is_valve = spec_.direction == Direction::down;
+    const bool outruns_answers = is_valve && budget_ * pace_.declared() <= spec_.deadline + receipts_way;
+    const bool lacks_answers = trouble == Cause::budget_spent && is_valve && !outruns_answers &&
                                budget_left() >= reserve(budget_) && may_overdraw(lookout);
     if (lacks_answers) {
         trial_.on_unanswered(around_.now, ledger_);
@@ -327,7 +329,12 @@ Cause Flow::run_trial(Lookout& lookout, Cause trouble) {
         trial_.stop(around_.now);
         if (trouble == Cause::weak_link) trial_.on_weak_link(around_.now);
     }
-    spare_ = is_spare(lookout, only_warned || lacks_answers ? Cause::none : trouble);
+    // A relay is deaf while it passes a command on, so commands may be why a hop warns. There only priority 0 keeps its
+    // air, at any pace.
+    const bool keeps_air = warned && is_valve ? spec_.priority == 0 : only_warned || lacks_answers;
+    // Each answer would begin a new trial, with no rest. So a lesser valve then has to prove itself in spare room.
+    const bool stays_spare = spare_ && outruns_answers && spec_.priority > 0;
+    spare_ = stays_spare || is_spare(lookout, keeps_air ? Cause::none : trouble);
     // A small budget is the first rule that lost messages trip, but a larger one would not help.
     if (trouble == Cause::budget_spent && budget_left() >= reserve(budget_) && trial_.loses_most())
         return Cause::missing;
