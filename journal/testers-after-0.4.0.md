@@ -17,7 +17,7 @@ Each find has its file in [bugs](bugs/).
 | the last fixes | 9b377b31 to 91b9c225 | directed trials | 4 |
 
 In no recorded run was a message late, doubled, altered or reordered, a receipt false, or an acknowledged reading lost. Twenty of the last 27 runs broke a lesser rule, mostly history's status or a needless warning.
-About half of the finds in the fixes were new bugs of those fixes. Lending idle appointments took five rounds, and still has [an open bug](bugs/tiny-budgets-take-trials.md).
+About half of the finds in the fixes were new bugs of those fixes. Lending idle appointments took six rounds, with [the last](bugs/tiny-budgets-take-trials.md).
 
 ## Leads that were seen, and have no script
 
