@@ -4,6 +4,7 @@
 #include "punctual/mesh/manage/next_step.hpp"
 #include "punctual/mesh/manage/plan_codec.hpp"
 #include "punctual/mesh/manage/round.hpp"
+#include "punctual/mesh/manage/way_ends.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -54,9 +55,14 @@ std::int64_t notice_lead(const Change& change, std::size_t devices, std::size_t 
     return std::lround(2 + 0.6 * std::sqrt(crowd) + 0.5 * static_cast<double>(depth)) * (change.is_urgent ? 1 : 2);
 }
 
+WayEnds ways_in_force(Instant now, const PlantView& view) {
+    return WayEnds(
+        [&view, cycle = view.cycle_at(now)](Address node) { return view.deployment.parent_at(node, cycle); });
+}
+
 /// Standby plans that count on the annexed devices are void.
 void take_devices(const Region& annexed, const Lists& lists, Layout& layout) {
-    for (const Address device : annexed.members.devices) keep_in_one_region(device, annexed.name, lists, layout);
+    keep_in_one_region(annexed.members.devices, annexed.name, lists, layout);
     std::erase_if(layout.changes, [](const Change& change) {
         return std::ranges::count(change.regions, Tag{0}, &Region::flows_digest) > 0;
     });
@@ -82,8 +88,8 @@ std::vector<Opening> openings_of(const PlantView& view, const Part* part, Addres
 }  // namespace
 
 void plan_notice(Instant now, const PlantView& view, const Change& change, std::vector<Part>& parts) {
-    std::map<Address, std::optional<Address>> old_parents;
-    std::map<Address, const Part*> old_parts;
+    ByAddress<std::optional<Address>> old_parents;
+    ByAddress<const Part*> old_parts;
     for (const Region& region : view.deployment.layout().standing()) {
         if (change.replaces.empty() && !change.annexes) break;
         for (const Address device : region.members.devices) {
@@ -95,32 +101,32 @@ void plan_notice(Instant now, const PlantView& view, const Change& change, std::
                 old_parents[device] = parent;
         }
     }
-    std::map<Address, Part*> own;
+    ByAddress<Part*> own;
     for (Part& part : parts) {
         if (part.edition() == change.edition) own[part.node] = &part;
     }
-    const auto new_parent = [&](Address node) { return own.contains(node) ? own[node]->parent : std::nullopt; };
+    const auto new_parent = [&](Address node) { return own.of(node) != nullptr ? own.of(node)->parent : std::nullopt; };
+    const auto old_parent = [&](Address node) { return old_parents.of(node); };
+    WayEnds new_ways(new_parent);
+    WayEnds old_ways(old_parent);
     std::vector<std::pair<std::size_t, Address>> top_down;
-    top_down.reserve(own.size());
-    for (const auto& [node, part] : own) top_down.emplace_back(ancestors(node, new_parent).size(), node);
+    for (const Part& part : parts) {
+        if (own.of(part.node) == &part) top_down.emplace_back(new_ways.of(part.node).hops, part.node);
+    }
     std::ranges::sort(top_down);
 
-    const auto old_way = [&](Address node) {
-        std::vector<Address> way = ancestors(node, [&](Address below) { return old_parents[below]; });
-        way.insert(way.begin(), node);
-        return way;
-    };
-    std::map<Address, int> entries;
+    ByAddress<int> entries;
     for (const auto& [depth, node] : top_down) {
         const std::optional<Address> parent = new_parent(node);
-        const std::vector<Address> way = old_way(node);
-        if (!parent || !own.contains(*parent) || view.is_ready(way.back()) || old_way(*parent).back() == way.back() ||
-            ++entries[way.back()] > entries_for_a_subtree)
+        const Address top = old_ways.of(node).top;
+        if (!parent || own.of(*parent) == nullptr || view.is_ready(top) || old_ways.of(*parent).top == top ||
+            ++entries[top] > entries_for_a_subtree)
             continue;
-        std::ranges::copy(openings_of(view, old_parts[node], node),
-                          std::back_inserter(own[*parent]->assignment.orphans));
-        for (const Address relay : way) {
-            if (own.contains(relay)) own[relay]->assignment.is_orphan = true;
+        std::ranges::copy(openings_of(view, old_parts.of(node), node),
+                          std::back_inserter(own.of(*parent)->assignment.orphans));
+        own.of(node)->assignment.is_orphan = true;
+        for (const Address relay : ancestors(node, old_parent)) {
+            if (own.of(relay) != nullptr) own.of(relay)->assignment.is_orphan = true;
         }
     }
 }
@@ -135,24 +141,26 @@ Changeover::Progress Changeover::progress_of(Instant now, const Change& change) 
                    view_.deployment.layout().regions[*place].notice.start_cycle;
     };
     const bool goes_back = change.kind == Change::Kind::comeback;
+    WayEnds in_force = ways_in_force(now, view_);
     Progress progress;
     for (const Region& region : change.regions) {
-        const auto parent_of = [&](Address node) {
+        WayEnds ways([&](Address node) {
             const Part* part = view_.deployment.find(region.planned, node);
             return part != nullptr && (view_.holds(*part) || (goes_back && has_run(node))) ? part->parent
                                                                                            : std::nullopt;
-        };
+        });
         for (const Address device : region.members.devices) {
-            const std::vector<Address> way = ancestors(device, parent_of);
+            const WayEnds::End way = ways.of(device);
             // The plan in force does not serve it either, and this one may be the repair of its death.
-            if (way.empty() && change.kind == Change::Kind::next && view_.health.is_silent(now, device)) continue;
+            if (way.hops == 0 && change.kind == Change::Kind::next && view_.health.is_silent(now, device)) continue;
             ++progress.devices;
-            if (way.empty()) continue;
+            if (way.hops == 0) continue;
             ++progress.holders;
-            progress.carried += std::ranges::count(region.members.gateways, way.back(), &PlannedGateway::address);
-            progress.depth = std::max(progress.depth, way.size());
+            progress.carried += std::ranges::count(region.members.gateways, way.top, &PlannedGateway::address);
+            progress.depth = std::max(progress.depth, way.hops);
             // The notice to go back comes down the standby plan's ways, which are much the longer.
-            if (goes_back) progress.depth = std::max(progress.depth, view_.way_in_force(now, device).size());
+            if (goes_back && view_.is_ready(in_force.of(device).top))
+                progress.depth = std::max(progress.depth, in_force.of(device).hops);
         }
     }
     return progress;
@@ -178,9 +186,10 @@ bool Changeover::is_due(Instant now, const Change& change, const Progress& progr
     const auto has_stalled = [&](int cycles) { return now >= watch.rose_at + cycles * timing.cycle(); };
     if (watch.nearly_all_at == never) {
         if (!has_stalled(change.is_urgent ? urgent_patience : patience_with_many)) return false;
+        WayEnds in_force = ways_in_force(now, view_);
         const auto is_served = [&](Address device) {
             return view_.has_a_plan(device) && !view_.health.of(device).complains &&
-                   !view_.way_in_force(now, device).empty();
+                   view_.is_ready(in_force.of(device).top);
         };
         std::size_t served = 0;
         for (const Region& region : change.regions) served += std::ranges::count_if(region.members.devices, is_served);

@@ -121,7 +121,7 @@ std::size_t DeliveryList::revise(Instant now, Address device) {
         }
         const bool is_shared = need == urgent && view_.deployment.region_of(view_.self) &&
                                !way_from_idle_gateway(now, view_, device, region->planned).empty();
-        const bool is_leaf = !view_.deployment.is_relay(*region, device);
+        const bool is_leaf = view_.deployment.children(*region, device).empty();
         put({first_hop(device, way),
              need,
              {now, region->planned, is_shared, is_leaf, way.size(), device, part->version}});

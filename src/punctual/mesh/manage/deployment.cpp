@@ -98,7 +98,7 @@ void Deployment::set_layout(const Layout& layout) {
         editions.insert(region.planned);
         for (const Address node : region.members.devices) {
             const Part* before = find(node);
-            if (before == nullptr) former_parents_.erase(node);
+            if (before == nullptr) former_parents_[node].reset();
             if (before != nullptr && before->edition() != region.planned) former_parents_[node] = before->parent;
         }
     }
@@ -108,7 +108,7 @@ void Deployment::set_layout(const Layout& layout) {
     std::erase_if(editions_, [&](const auto& entry) { return !editions.contains(entry.first); });
     for (const Edition edition : editions) editions_.try_emplace(edition);
     layout_ = layout;
-    regions_.clear();
+    regions_ = {};
     for (std::size_t place = 0; place < layout_.regions.size(); ++place) {
         for (const Address node : layout_.regions[place].members.nodes()) regions_[node] = place;
     }
@@ -160,12 +160,9 @@ std::optional<Address> Deployment::planned_parent(Edition edition, Address node)
     return part != nullptr ? part->parent : std::nullopt;
 }
 
-bool Deployment::is_relay(const Region& region, Address node) const {
-    const auto parts = editions_.find(region.planned);
-    if (parts == editions_.end()) return false;
-    const auto children = parts->second.children.find(node);
-    return children != parts->second.children.end() &&
-           std::ranges::any_of(children->second, [&](Address child) { return region.members.contains(child); });
+std::span<const Address> Deployment::planned_children(Edition edition, Address node) const {
+    const auto parts = editions_.find(edition);
+    return parts != editions_.end() ? std::span(parts->second.children.of(node)) : std::span<const Address>();
 }
 
 const Part* Deployment::find(Address node) const {
@@ -173,18 +170,10 @@ const Part* Deployment::find(Address node) const {
     return place ? find(layout_.regions[*place].planned, node) : nullptr;
 }
 
-std::optional<std::size_t> Deployment::region_of(Address node) const {
-    const auto found = regions_.find(node);
-    return found != regions_.end() ? std::optional(found->second) : std::nullopt;
-}
-
 std::optional<Address> Deployment::parent_at(Address node, std::int64_t cycle) const {
     const std::optional<std::size_t> place = region_of(node);
     if (!place) return std::nullopt;
-    if (cycle < layout_.regions[*place].notice.start_cycle) {
-        const auto former = former_parents_.find(node);
-        return former != former_parents_.end() ? former->second : std::nullopt;
-    }
+    if (cycle < layout_.regions[*place].notice.start_cycle) return former_parents_.of(node);
     return planned_parent(layout_.regions[*place].planned, node);
 }
 

@@ -3,9 +3,12 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <ranges>
+#include <span>
 #include <unordered_map>
 #include <vector>
 
+#include "punctual/mesh/manage/by_address.hpp"
 #include "punctual/mesh/manage/plan_keeper.hpp"
 #include "punctual/mesh/manage/plan_order.hpp"
 
@@ -132,33 +135,37 @@ public:
     [[nodiscard]] bool has_contested_key() const { return contested_key_ == layout_.hop_key.key; }
     [[nodiscard]] const Part* find(Edition edition, Address node) const;
     [[nodiscard]] std::optional<Address> planned_parent(Edition edition, Address node) const;
-    /// Whether the region's plan makes the node the parent of one of the region's devices.
-    [[nodiscard]] bool is_relay(const Region& region, Address node) const;
+    /// Those of the region's devices whose parent the node is in the region's plan.
+    [[nodiscard]] auto children(const Region& region, Address node) const {
+        return planned_children(region.planned, node) |
+               std::views::filter([&region](Address child) { return region.members.contains(child); });
+    }
 
     // These tell of the regions in force.
 
     [[nodiscard]] const Part* find(Address node) const;
     /// Its place in the layout.
-    [[nodiscard]] std::optional<std::size_t> region_of(Address node) const;
+    [[nodiscard]] std::optional<std::size_t> region_of(Address node) const { return regions_.of(node); }
     /// The parent that the node has in this cycle.
     [[nodiscard]] std::optional<Address> parent_at(Address node, std::int64_t cycle) const;
 
 private:
     struct Parts {
         std::unordered_map<Address, Part> by_node;
-        std::unordered_map<Address, std::vector<Address>> children;
+        ByAddress<std::vector<Address>> children;
 
         void merge(const Part& part);
     };
 
+    [[nodiscard]] std::span<const Address> planned_children(Edition edition, Address node) const;
     void set_layout(const Layout& layout);
 
     Layout layout_;
     bool is_disputed_ = false;
     std::optional<Key> contested_key_;
     std::map<Edition, Parts> editions_;
-    std::unordered_map<Address, std::size_t> regions_;
-    std::map<Address, std::optional<Address>> former_parents_;  ///< Until their regions start.
+    ByAddress<std::optional<std::size_t>> regions_;
+    ByAddress<std::optional<Address>> former_parents_;  ///< Until their regions start.
 };
 
 /// The nodes above `node`, nearest first, up to the first that has no parent. Empty if a parcel's route can't hold

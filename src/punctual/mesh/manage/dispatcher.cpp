@@ -263,6 +263,7 @@ PlanOrder Dispatcher::order_for(Instant now, const Round& round, const Members& 
     if (sees_all) order.beside = parts_outside(view_, members);
     order.channels = view_.hardware.channels;
     order.is_first = !round.absent && view_.deployment.layout().regions.empty();
+    order.stands_by = round.absent.has_value();
     excuse_absences(order.survey);
     repairs_.discount(now, order.survey, work == Work::extend);
     return order;

@@ -1,7 +1,6 @@
 #include "punctual/mesh/manage/link_health.hpp"
 
 #include <algorithm>
-#include <set>
 
 #include "punctual/core/status_timing.hpp"
 
@@ -14,6 +13,7 @@ constexpr Duration fault_life = 7min;
 /// in one direction only would otherwise be taken back at each beacon.
 constexpr Duration first_link_hold = 10s;
 constexpr int most_link_hold_doublings = 6;
+constexpr Duration forgetting_gap = 1s;
 constexpr Duration time_to_restart = 5s;
 
 }  // namespace
@@ -23,8 +23,10 @@ void LinkHealth::on_report(Instant now, Address node, std::optional<Address> par
     using enum DeviceReport::Purpose;
     Node& own = nodes_[node];
     own.heard_at = now;
+    complaints_ -= own.complains ? 1 : 0;
     own.complains =
         report.purpose == ask || report.purpose == plea || std::ranges::any_of(report.losses, &LinkLoss::is_used);
+    complaints_ += own.complains ? 1 : 0;
     if (report.purpose == confirm) own.confirmed_at = now;
     if (report.purpose == ask || (report.purpose == confirm && own.is_asking)) {
         own.asked_at = now;
@@ -33,10 +35,11 @@ void LinkHealth::on_report(Instant now, Address node, std::optional<Address> par
     if (report.purpose == ask) excuse(now, node);
     if (report.purpose != news) return;
 
-    std::erase_if(links_, [&](const auto& entry) { return now >= entry.second.trusted_at + fault_life; });
+    if (now >= forgets_at_) forget_old_links(now);
     for (const auto& [neighbour, is_used] : report.losses) {
         if (!is_used || is_explained(neighbour)) continue;
         Link& link = links_[{neighbour, node}];
+        if (link.losses == 0) lost_neighbours_[node].push_back(neighbour);
         if (link.losses == 0 || !link.is_out(now)) {
             link.lost_at = now;
             link.is_to_parent = neighbour == parent;
@@ -44,12 +47,22 @@ void LinkHealth::on_report(Instant now, Address node, std::optional<Address> par
         link.losses += std::exchange(link.is_mended, false) ? 1 : 0;
         link.told_at = now;
     }
-    for (auto& [ends, link] : links_) {
-        if (ends.reporter != node || link.is_mended) continue;
-        link.is_mended = std::ranges::count(report.losses, ends.lost, &LinkLoss::neighbour) == 0;
+    for (const Address lost : lost_neighbours_.of(node)) {
+        Link& link = links_.at({lost, node});
+        if (link.is_mended) continue;
+        link.is_mended = std::ranges::count(report.losses, lost, &LinkLoss::neighbour) == 0;
         const Duration hold = first_link_hold * ((1 << std::min(link.losses - 1, most_link_hold_doublings)) / 2);
         link.trusted_at = now + (link.is_mended ? hold : fault_life);
     }
+}
+
+void LinkHealth::forget_old_links(Instant now) {
+    forgets_at_ = now + forgetting_gap;
+    std::erase_if(links_, [&](const auto& entry) {
+        const bool is_old = now >= entry.second.trusted_at + fault_life;
+        if (is_old) std::erase(lost_neighbours_[entry.first.reporter], entry.first.lost);
+        return is_old;
+    });
 }
 
 void LinkHealth::on_message(Instant now, Address device) {
@@ -58,17 +71,14 @@ void LinkHealth::on_message(Instant now, Address device) {
 }
 
 void LinkHealth::excuse(Instant now, Address node) {
-    for (auto& [ends, link] : links_) {
-        if (ends.lost != node && ends.reporter != node) continue;
+    const auto mend = [&](Link& link) {
         link.is_mended = true;
         link.trusted_at = std::min(link.trusted_at, now);
-    }
-}
-
-const LinkHealth::Node& LinkHealth::of(Address node) const {
-    static constexpr Node unheard;
-    const auto found = nodes_.find(node);
-    return found != nodes_.end() ? found->second : unheard;
+    };
+    for (const Address lost : lost_neighbours_.of(node)) mend(links_.at({lost, node}));
+    for (auto entry = links_.lower_bound({node, Address{}}); entry != links_.end() && entry->first.lost == node;
+         ++entry)
+        mend(entry->second);
 }
 
 std::size_t LinkHealth::lost_by(Address node) const {
@@ -96,20 +106,18 @@ bool LinkHealth::is_silent(Instant now, Address device) const {
 }
 
 Instant LinkHealth::dead_since(Address relay, bool lacks_its_part) const {
-    std::multiset<Instant> losses{never, never};
-    for (auto entry = links_.lower_bound({relay, Address{}}); entry != links_.upper_bound({relay, broadcast});
+    Instant first = never;
+    Instant second = never;
+    for (auto entry = links_.lower_bound({relay, Address{}}); entry != links_.end() && entry->first.lost == relay;
          ++entry) {
         const Link& link = entry->second;
-        if (link.is_to_parent && !link.is_mended) losses.insert(unheard_since(entry->first, link));
+        if (!link.is_to_parent || link.is_mended) continue;
+        second = std::min(second, unheard_since(entry->first, link));
+        if (second < first) std::swap(first, second);
     }
-    const Instant first = *losses.begin();
     if (first == never || of(relay).complains) return never;
     if (of(relay).has_heartbeats()) return first;
-    return std::min(*std::next(losses.begin()), lacks_its_part ? first + time_to_restart : never);
-}
-
-std::size_t LinkHealth::complaints() const {
-    return std::ranges::count_if(nodes_, [](const auto& entry) { return entry.second.complains; });
+    return std::min(second, lacks_its_part ? first + time_to_restart : never);
 }
 
 }  // namespace punctual::mesh

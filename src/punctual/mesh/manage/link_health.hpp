@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 
+#include "punctual/mesh/manage/by_address.hpp"
 #include "punctual/mesh/manage/parcel_contents.hpp"
 
 namespace punctual::mesh {
@@ -55,7 +56,7 @@ public:
     void excuse(Instant now, Address node);
 
     [[nodiscard]] const std::map<Ends, Link>& links() const { return links_; }
-    [[nodiscard]] const Node& of(Address node) const;
+    [[nodiscard]] const Node& of(Address node) const { return nodes_.of(node); }
     /// How many neighbours have lost the node, and not found it again.
     [[nodiscard]] std::size_t lost_by(Address node) const;
     /// Whether a heartbeat of the device is due and has not come. It may be dead, or only cut off.
@@ -67,11 +68,16 @@ public:
     /// Since when the relay has been taken for dead, or `never`: a child has lost it, and it is unheard. Without
     /// heartbeats that takes a second child, or a part that the relay has not confirmed.
     [[nodiscard]] Instant dead_since(Address relay, bool lacks_its_part) const;
-    [[nodiscard]] std::size_t complaints() const;
+    [[nodiscard]] std::size_t complaints() const { return complaints_; }
 
 private:
+    void forget_old_links(Instant now);
+
     std::map<Ends, Link> links_;
-    std::map<Address, Node> nodes_;
+    ByAddress<std::vector<Address>> lost_neighbours_;  ///< The same links, by their reporters.
+    Instant forgets_at_ = Instant::min();
+    ByAddress<Node> nodes_;
+    std::size_t complaints_ = 0;
 };
 
 }  // namespace punctual::mesh

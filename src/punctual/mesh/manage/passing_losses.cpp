@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "punctual/mesh/manage/by_address.hpp"
+
 namespace punctual::mesh {
 namespace {
 
@@ -26,7 +28,7 @@ std::vector<RadioReport> mended_links(const SurveyPool& survey, Address node) {
 }
 
 void excuse_absences(std::vector<RadioReport>& survey) {
-    std::map<Address, int> lossy_lead;  // Of the hearers that found it lossy, over those that did not.
+    ByAddress<int> lossy_lead;  // Of the hearers that found it lossy, over those that did not.
     for (const RadioReport& report : survey) {
         if (report.radio != 0 || !hears_well(report)) continue;
         for (const LinkReport& link : report.links) lossy_lead[link.from] += is_lossy(link) ? 1 : -1;
@@ -39,6 +41,7 @@ void excuse_absences(std::vector<RadioReport>& survey) {
     }
     for (RadioReport& report : survey) {
         for (LinkReport& link : report.links) {
+            if (lossy_lead.of(link.from) < 2) continue;
             const auto back = heard_by_absentees.find({link.from, report.node});
             if (back != heard_by_absentees.end()) link.delivery = std::max(link.delivery, back->second);
         }

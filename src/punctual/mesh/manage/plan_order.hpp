@@ -52,10 +52,11 @@ struct PlanOrder {
     /// A gateway that `running` lacks. The result is then only a cell for it, as `annex_cell` gives.
     std::optional<PlannedGateway> annexer;
     std::vector<EncodedPlan> beside;  ///< As in `PlanningTask`. The survey then has those nodes too.
+    bool stands_by = false;           ///< The plan is for a gateway's death, so its parts may be thinned out.
 
     static auto fields(auto& self) {
         return std::tie(self.members, self.flows, self.survey, self.running, self.channels, self.is_first, self.annexer,
-                        self.beside);
+                        self.beside, self.stands_by);
     }
 };
 

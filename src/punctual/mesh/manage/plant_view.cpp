@@ -26,9 +26,10 @@ Lists::Lists(const Directory& directory) : version(directory.version), changing(
 }
 
 std::vector<FlowSpec> Lists::flows_of(const std::vector<Address>& some_devices) const {
+    const ByAddress<bool> is_wanted = flags_of(some_devices);
     std::vector<FlowSpec> found;
     std::ranges::copy_if(flows, std::back_inserter(found),
-                         [&](const FlowSpec& flow) { return std::ranges::binary_search(some_devices, flow.device); });
+                         [&](const FlowSpec& flow) { return is_wanted.of(flow.device); });
     return found;
 }
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "punctual/mesh/manage/changeover.hpp"
-#include "punctual/mesh/manage/standby.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -55,10 +54,9 @@ void Issuer::add_patch(const Job& job, PlanUpdate& update) const {
     const std::vector<Address> former = region->members.devices;
     set_devices(*region, *job.plans);
     if (is_outdated) region->flows_digest = 0;
-    for (const Address device : region->members.devices) {
-        if (is_in_force && !std::ranges::binary_search(former, device))
-            keep_in_one_region(device, region->name, round_.lists, layout);
-    }
+    std::vector<Address> joiners;
+    std::ranges::set_difference(region->members.devices, former, std::back_inserter(joiners));
+    if (is_in_force && !joiners.empty()) keep_in_one_region(joiners, region->name, round_.lists, layout);
     for (const EncodedPlan& plan : *job.plans) {
         const Part* before = view_.deployment.find(region->planned, plan.node);
         const std::optional<ParcelKey> key = view_.key_of(plan.node);
@@ -80,7 +78,6 @@ void Issuer::add_whole_plan(const Job& job, Change& change, PlanUpdate& update) 
         if (const Part* part = view_.deployment.find(node))
             plans.push_back({node, part->parent, part->assignment.plan});
     }
-    if (change.absent) thin_out(plans, view_.hardware);
     if (job.plans) set_devices(region, plans);
     if (region.planned != 0) change.replaces.push_back(region.name);
     if (region.planned == 0) region.name = {change.edition, region.members.gateways.front().address};
@@ -137,18 +134,21 @@ std::optional<PlanUpdate> Issuer::run(Instant now) const {
 
 Tag digest(const std::vector<FlowSpec>& flows) { return CmacKey(Key{}).tag(encoded(flows)); }
 
-void keep_in_one_region(Address device, const RegionName& joined, const Lists& lists, Layout& layout) {
+void keep_in_one_region(const std::vector<Address>& joiners, const RegionName& joined, const Lists& lists,
+                        Layout& layout) {
+    const auto has_joined = [is_joiner = flags_of(joiners)](Address device) { return is_joiner.of(device); };
     for (Region& region : layout.regions) {
         std::vector<Address>& devices = region.members.devices;
-        if (region.name == joined || !std::ranges::binary_search(devices, device)) continue;
+        if (region.name == joined || std::ranges::none_of(devices, std::ref(has_joined))) continue;
         const bool is_current = region.flows_digest == digest(lists.flows_of(devices));
-        std::erase(devices, device);
+        std::erase_if(devices, std::ref(has_joined));
         if (is_current) region.flows_digest = digest(lists.flows_of(devices));
     }
     for (Change& change : layout.changes) {
         for (Region& region : change.regions) {
             // As if its flows had changed, so that it is planned again.
-            if (!change.ends(joined) && std::erase(region.members.devices, device) > 0) region.flows_digest = 0;
+            if (!change.ends(joined) && std::erase_if(region.members.devices, std::ref(has_joined)) > 0)
+                region.flows_digest = 0;
         }
     }
 }

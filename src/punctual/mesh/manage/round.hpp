@@ -10,8 +10,9 @@ namespace punctual::mesh {
 /// Tells whether a region's flows have changed.
 Tag digest(const std::vector<FlowSpec>& flows);
 
-/// The device leaves every region that runs beside the one that it has joined, or may come to.
-void keep_in_one_region(Address device, const RegionName& joined, const Lists& lists, Layout& layout);
+/// The devices leave every region that runs beside the one that they have joined, or may come to.
+void keep_in_one_region(const std::vector<Address>& joiners, const RegionName& joined, const Lists& lists,
+                        Layout& layout);
 
 /// The plans that are ordered together, and issued together once all have been made.
 struct Round {

@@ -105,7 +105,7 @@ bool Standbys::is_dispensable(const Region& region, Address gateway) const {
 }
 
 std::vector<Region> Standbys::around(const std::vector<Region>& all, const Region& own) const {
-    std::map<Address, std::size_t> places;
+    ByAddress<std::optional<std::size_t>> places;
     for (std::size_t place = 0; place < all.size(); ++place) {
         if (all[place].name == own.name) continue;
         for (const Address node : all[place].members.nodes()) places[node] = place;
@@ -113,7 +113,7 @@ std::vector<Region> Standbys::around(const std::vector<Region>& all, const Regio
     std::vector<int> borders(all.size());
     for (const Address device : own.members.devices) {
         for (const LinkReport& link : view_.survey.links_of(device)) {
-            if (places.contains(link.from)) ++borders[places.at(link.from)];
+            if (const std::optional<std::size_t> place = places.of(link.from)) ++borders[*place];
         }
     }
     std::vector<Region> regions{own};

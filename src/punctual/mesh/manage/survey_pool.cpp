@@ -53,17 +53,19 @@ void SurveyPool::merge(const RadioReport& report, const std::function<bool(const
 }
 
 void SurveyPool::add(const RadioReport& report, bool replaces) {
+    Neighbours& old = old_links_[{report.node, report.radio}];
     const auto takes = [&](const LinkReport& link, bool is_known) {
         if (is_known && !replaces) return false;
-        old_links_.erase({{report.node, report.radio}, link.from});
+        old.erase(link.from);
         return true;
     };
     merge(report, takes, replaces);
 }
 
 void SurveyPool::add_old(const RadioReport& report) {
+    Neighbours& old = old_links_[{report.node, report.radio}];
     const auto takes = [&](const LinkReport& link, bool is_known) {
-        if (!is_known) old_links_.emplace(RadioId{report.node, report.radio}, link.from);
+        if (!is_known) old.insert(link.from);
         return !is_known;
     };
     merge(report, takes, false);
@@ -79,19 +81,20 @@ void SurveyPool::drop_far_ends(Address device, std::span<const LinkReport> links
     }
 }
 
-void SurveyPool::on_surveyed(Address node) { surveyed_.insert(node); }
+void SurveyPool::on_surveyed(Address node) { surveyed_[node] = true; }
 
 void SurveyPool::end_epoch() {
-    surveyed_.clear();
+    surveyed_ = {};
     taken_as_surveyed_.clear();
     for (const auto& [radio, report] : reports_) {
-        for (const LinkReport& link : report.links) old_links_.emplace(radio, link.from);
+        Neighbours& old = old_links_[radio];
+        for (const LinkReport& link : report.links) old.insert(link.from);
     }
 }
 
 bool SurveyPool::take_as_surveyed(Address device, std::span<const LinkReport> named) {
-    if (surveyed_.contains(device) || !has(device) || !reports_.at({device, 0}).noise || named.empty()) return false;
-    return old_links_.contains({{device, 0}, std::ranges::max(named, {}, &LinkReport::best).from}) &&
+    if (surveyed_.of(device) || !has(device) || !reports_.at({device, 0}).noise || named.empty()) return false;
+    return old_links_of({device, 0}).contains(std::ranges::max(named, {}, &LinkReport::best).from) &&
            taken_as_surveyed_.insert(device).second;
 }
 
@@ -114,34 +117,40 @@ std::span<const LinkReport> SurveyPool::links_of(Address device) const {
 std::vector<RadioReport> SurveyPool::told_by(Address first, Address last) const {
     std::vector<RadioReport> found;
     for (auto entry = reports_.lower_bound({first, 0}); entry != reports_.end() && entry->first.node <= last; ++entry) {
-        std::erase_if(found.emplace_back(entry->second).links, [&](const LinkReport& link) {
-            return old_links_.contains({entry->first, link.from}) && surveyed_.contains(entry->first.node) &&
-                   surveyed_.contains(link.from);
-        });
+        std::vector<LinkReport>& links = found.emplace_back(entry->second).links;
+        const Neighbours& old = old_links_of(entry->first);
+        if (old.empty() || !surveyed_.of(entry->first.node)) continue;
+        std::erase_if(links,
+                      [&](const LinkReport& link) { return surveyed_.of(link.from) && old.contains(link.from); });
     }
     return found;
+}
+
+const SurveyPool::Neighbours& SurveyPool::old_links_of(RadioId radio) const {
+    static const Neighbours none;
+    const auto found = old_links_.find(radio);
+    return found != old_links_.end() ? found->second : none;
 }
 
 std::vector<RadioReport> SurveyPool::among(std::span<const Address> nodes,
                                            const std::function<bool(Address)>& has_reported) const {
     std::vector<RadioReport> found;
-    for (const Address node : nodes) std::ranges::move(told_by(node, node), std::back_inserter(found));
-    std::set<Address> gone;
-    for (const Address node : has_reported ? nodes : std::span<const Address>()) {
-        if (!has_reported(node)) gone.insert(node);
+    ByAddress<bool> is_gone;
+    for (const Address node : nodes) {
+        std::ranges::move(told_by(node, node), std::back_inserter(found));
+        if (has_reported && !has_reported(node)) is_gone[node] = true;
     }
     for (const RadioReport& report : found) {
         for (const LinkReport& link : report.links) {
-            if (gone.contains(link.from) && !old_links_.contains({{report.node, report.radio}, link.from}))
-                gone.erase(link.from);
+            if (is_gone.of(link.from) && !old_links_of({report.node, report.radio}).contains(link.from))
+                is_gone[link.from] = false;
         }
     }
-    std::erase_if(found, [&](const RadioReport& report) { return gone.contains(report.node); });
-    for (RadioReport& report : found) {
-        std::erase_if(report.links, [&](const LinkReport& link) {
-            return gone.contains(link.from) || !std::ranges::binary_search(nodes, link.from);
-        });
-    }
+    ByAddress<bool> is_kept;
+    for (const Address node : nodes) is_kept[node] = !is_gone.of(node);
+    std::erase_if(found, [&](const RadioReport& report) { return !is_kept.of(report.node); });
+    for (RadioReport& report : found)
+        std::erase_if(report.links, [&](const LinkReport& link) { return !is_kept.of(link.from); });
     return found;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/flat_set.hpp>
 #include <functional>
 #include <map>
 #include <optional>
@@ -8,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "punctual/mesh/manage/by_address.hpp"
 #include "punctual/mesh/manage/link_report.hpp"
 
 namespace punctual::mesh {
@@ -70,12 +72,15 @@ public:
     std::set<Address> take_changed() { return std::exchange(changed_, {}); }
 
 private:
+    using Neighbours = boost::container::flat_set<Address>;
+
+    [[nodiscard]] const Neighbours& old_links_of(RadioId radio) const;
     void merge(const RadioReport& report, const std::function<bool(const LinkReport&, bool is_known)>& takes,
                bool replaces_noise);
 
     std::map<RadioId, RadioReport> reports_;
-    std::set<std::pair<RadioId, Address>> old_links_;
-    std::set<Address> surveyed_;  ///< In this epoch.
+    std::map<RadioId, Neighbours> old_links_;
+    ByAddress<bool> surveyed_;  ///< In this epoch.
     std::set<Address> taken_as_surveyed_;
     std::set<Address> changed_;
 };
