@@ -174,7 +174,12 @@ class BoundedServer final : public httplib::Server {
         BoundedStream stream(socket);
         bool closed = false;
         try {
-            const bool served = process_request(stream, true, closed, [](Request& request) { request.ranges.clear(); });
+            // A large plant's documents take tens of megabytes to make, and malloc would keep that much for each
+            // thread of the pool. A thread that ends leaves its memory to the next.
+            const auto serve = [&] {
+                return process_request(stream, true, closed, [](Request& request) { request.ranges.clear(); });
+            };
+            const bool served = std::async(std::launch::async, serve).get();
             // To close with input unread would reset the connection, and the answer could be lost.
             shutdown(socket, SHUT_WR);
             for (std::array<char, 4096> unread{}; stream.read(unread.data(), unread.size()) > 0;) continue;
