@@ -30,7 +30,7 @@ void CheckpointFeed::push(const List& list) { outlet_.send_encoded(link_, list->
 
 void CheckpointFeed::add(Instant now, List list) {
     next_.digests.push_back(list->digest);
-    offered_[next_.digests.back()] = {now, std::move(list)};
+    offered_.push_front({next_.digests.back(), now, std::move(list)});
 }
 
 void CheckpointFeed::offer() {
@@ -39,15 +39,15 @@ void CheckpointFeed::offer() {
 
 bool CheckpointFeed::serve(const wire::CheckpointsWanted& wanted) {
     return std::ranges::all_of(wanted.digests, [this](wire::CheckpointDigest digest) {
-        const auto found = offered_.find(digest);
+        const auto found = std::ranges::find(offered_, digest, &Offered::digest);
         if (found == offered_.end()) return false;
-        if (const List list = std::exchange(found->second.list, nullptr)) push(list);
+        if (const List list = std::exchange(found->list, nullptr)) push(list);
         return true;
     });
 }
 
 void CheckpointFeed::drop_old_offers(Instant now) {
-    std::erase_if(offered_, [now](const auto& each) { return now > each.second.at + checkpoint_offer_life; });
+    while (!offered_.empty() && now > offered_.back().at + checkpoint_offer_life) offered_.pop_back();
 }
 
 }  // namespace punctual

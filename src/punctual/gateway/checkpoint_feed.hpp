@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -43,13 +43,14 @@ public:
 
 private:
     struct Offered {
+        wire::CheckpointDigest digest = 0;
         Instant at;
         List list;  ///< Null once it has been sent.
     };
 
     Outlet<wire::ToController>& outlet_;
     LinkId link_;
-    std::map<wire::CheckpointDigest, Offered> offered_;
+    std::deque<Offered> offered_;  ///< The newest first.
     wire::CheckpointsOffered next_;
     bool interrupted_ = false;
 };

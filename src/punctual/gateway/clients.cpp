@@ -26,6 +26,21 @@ constexpr Duration claim_memory = 2s;
 // A valve reports once a minute. After this it is off, or reports to another gateway, and may have another file.
 constexpr Duration watchdog_memory = 130s;
 
+/// A few clients get each batch at once. Each further one adds a step to the time between writes.
+constexpr std::ptrdiff_t unspaced_clients = 3;
+constexpr Duration spacing_step = 1ms;
+constexpr Duration most_spacing = 20ms;
+/// Readings that are about to expire make writes up to this many times as frequent.
+constexpr int most_haste = 4;
+/// For the wire, the doubt between the clocks, and a client that is busy.
+constexpr Duration time_to_hand_over = 10ms;
+
+Duration spacing_among(std::ptrdiff_t clients) {
+    return std::clamp((clients - unspaced_clients) * spacing_step, 0us, most_spacing);
+}
+
+bool commands(const Clients::Client& client) { return client.hello && !client.hello->observer; }
+
 }  // namespace
 
 Clients::Client& Clients::add(Instant now, LinkId link, const Peer& peer, double clock_ppm) {
@@ -86,6 +101,7 @@ void Clients::remove(Instant now, LinkId link) {
             stopped_.push_back(gone->hello->controller);
         if (stopped_.size() > most_stopped) stopped_.erase(stopped_.begin());
     }
+    outlet_.release(link);
     std::erase_if(clients_, [&](const Client& client) { return client.link == link; });
 }
 
@@ -131,15 +147,23 @@ void Clients::hold(Instant now) {
 }
 
 void Clients::tell(Client& client, const wire::DirectoryUpdate& lists) {
-    client.scope.change_to(Scope(client.peer.permit, lists.directory));
-    client.lacks_valves = true;
-    if (!client.hello) return;
-    if (!client.scope.is_limited()) return outlet_.send(client.link, lists);
-    outlet_.send(client.link, wire::DirectoryUpdate{client.scope.part_of(lists.directory)});
+    Buffer whole;
+    tell(client, lists, whole);
 }
 
 void Clients::tell_all(const wire::DirectoryUpdate& lists) {
-    for (Client& client : clients_) tell(client, lists);
+    Buffer whole;
+    for (Client& client : clients_) tell(client, lists, whole);
+}
+
+void Clients::tell(Client& client, const wire::DirectoryUpdate& lists, Buffer& whole) {
+    client.scope.change_to(Scope(client.peer.permit, lists.directory));
+    client.lacks_valves = true;
+    if (!client.hello) return;
+    if (client.scope.is_limited())
+        return outlet_.send(client.link, wire::DirectoryUpdate{client.scope.part_of(lists.directory)});
+    if (whole.empty()) encode_message<wire::ToController>(whole, lists);
+    outlet_.send_encoded(client.link, whole);
 }
 
 void Clients::tell_all(const wire::GatewayStates& states) {
@@ -171,7 +195,7 @@ void Clients::expect_back(Instant now) { expected_until_ = now + redial_time; }
 void Clients::catch_up(Instant now, Client& client) {
     if (!client.takes_evidence(now)) return;
     if (std::exchange(client.behind, false)) {
-        for (const wire::Evidence& evidence : missed_) send(client, evidence);
+        for (const wire::Evidence& evidence : missed_) outlet_.send(client.link, convert(client, evidence));
     }
     if (!std::exchange(client.has_routes, true)) tell_routes(now, client);
 }
@@ -180,10 +204,10 @@ void Clients::tell_routes(Instant now, const Client& client) {
     std::erase_if(last_routes_, [&](const auto& each) { return each.second.first + timing::way_down_gap < now; });
     wire::Evidence evidence;
     for (const auto& [flow, last] : last_routes_) evidence.routes.push_back(last.second);
-    if (!evidence.routes.empty()) send(client, evidence);
+    if (!evidence.routes.empty()) outlet_.send(client.link, convert(client, evidence));
 }
 
-void Clients::send(const Client& client, const wire::Evidence& evidence) {
+const wire::Evidence& Clients::convert(const Client& client, const wire::Evidence& evidence) {
     converted_ = evidence;
     client.scope.keep(converted_.arrivals);
     client.scope.keep(converted_.proofs);
@@ -194,7 +218,7 @@ void Clients::send(const Client& client, const wire::Evidence& evidence) {
         arrival.uncertainty = std::max(latest - arrival.sent_after, arrival.uncertainty);
     }
     for (Proof& proof : converted_.proofs) proof.sent_after = client.clock.earliest_there(proof.sent_after);
-    outlet_.send(client.link, converted_);
+    return converted_;
 }
 
 void Clients::note_serial(FlowId flow, Serial next_serial) {
@@ -216,7 +240,7 @@ wire::Fences Clients::fences(Instant now, const Directory& lists, bool for_obser
     return heard;
 }
 
-void Clients::deliver(Instant now, const std::vector<Arrival>& arrivals) {
+void Clients::deliver(Instant now, const std::vector<Arrival>& arrivals, Instant first_expiry) {
     for (const Arrival& arrival : arrivals) note_serial(arrival.flow, arrival.serial + 1);
     for (const Proof& proof : held_.proofs) note_serial(proof.flow, proof.next_serial);
     held_.arrivals = arrivals;
@@ -225,13 +249,41 @@ void Clients::deliver(Instant now, const std::vector<Arrival>& arrivals) {
     } else if (missed_.size() < most_missed) {
         missed_.push_back(held_);
     }
+    // Observers never delay a controller, and nothing delays one that has a valve.
+    const Duration observers_spacing = spacing_among(std::ssize(clients_));
+    const Duration controllers_spacing = spacing_among(std::ranges::count_if(clients_, commands));
     for (Client& client : clients_) {
-        if (client.takes_evidence(now)) send(client, held_);
         client.lacks_valves |= !client.takes_evidence(now);
+        if (!client.takes_evidence(now)) continue;
+        const bool has_a_valve = client.claimed_at >= now - claim_memory;
+        const Duration spacing = !commands(client) ? observers_spacing : has_a_valve ? 0us : controllers_spacing;
+        if (spacing == 0us) {
+            outlet_.send(client.link, convert(client, held_));
+            continue;
+        }
+        outlet_.hold(client.link, convert(client, held_));
+        client.release_at = std::min(
+            client.release_at, std::clamp(first_expiry - time_to_hand_over, client.released_at + spacing / most_haste,
+                                          client.released_at + spacing));
     }
     held_.proofs.clear();
     held_.routes.clear();
     deliver_at_ = never;
+    release_due(now);
+}
+
+void Clients::on_wakeup(Instant now) { now >= deliver_at_ ? deliver(now, {}) : release_due(now); }
+
+void Clients::release_due(Instant now) {
+    release_at_ = never;
+    for (Client& client : clients_) {
+        if (now >= client.release_at) {
+            outlet_.release(client.link);
+            client.released_at = now;
+            client.release_at = never;
+        }
+        release_at_ = std::min(release_at_, client.release_at);
+    }
 }
 
 }  // namespace punctual

@@ -28,6 +28,8 @@ public:
         Instant heard_at;
         Instant claimed_at = Instant::min();
         Instant wanted_statuses_at = Instant::min();
+        Instant released_at = Instant::min();  ///< When evidence that was held for it last left.
+        Instant release_at = never;
         Instant close_at;     ///< Never, while it has a place.
         std::string refusal;  ///< Why it is turned away.
         bool saving = false;  ///< By its last word, it sends this gateway each of its checkpoints.
@@ -86,7 +88,9 @@ public:
     /// Proofs and routes go with the next arrivals, or by themselves a moment later.
     void add(Instant now, const Proof& proof);
     void add(Instant now, const wire::RouteDown& route);
-    void deliver(Instant now, const std::vector<Arrival>& arrivals);
+    /// Each write to a client costs the loop about 10 us. So the more clients there are, the further apart their
+    /// evidence leaves, unless that would make it late: `first_expiry` is that of the arrivals which are still on time.
+    void deliver(Instant now, const std::vector<Arrival>& arrivals, Instant first_expiry = never);
     /// What it has delivered of the valves, for a client that was not there.
     [[nodiscard]] wire::Fences fences(Instant now, const Directory& lists, bool for_observer) const;
 
@@ -115,7 +119,8 @@ public:
         }
     }
 
-    [[nodiscard]] Instant next_wakeup() const { return deliver_at_; }
+    void on_wakeup(Instant now);
+    [[nodiscard]] Instant next_wakeup() const { return std::min(deliver_at_, release_at_); }
 
 private:
     /// `sent_after` is on this gateway's clock, but a client chose it.
@@ -125,11 +130,15 @@ private:
         outlet_.send(client.link, message);
     }
 
+    /// `whole` is empty, or has the lists encoded for an earlier client.
+    void tell(Client& client, const wire::DirectoryUpdate& lists, Buffer& whole);
     void hold(Instant now);
     /// So that a new client need not wait for their next repeat.
     void tell_routes(Instant now, const Client& client);
     void note_serial(FlowId flow, Serial next_serial);
-    void send(const Client& client, const wire::Evidence& evidence);
+    /// The client's part of it, on the client's clock. It is good until the next call.
+    const wire::Evidence& convert(const Client& client, const wire::Evidence& evidence);
+    void release_due(Instant now);
 
     Outlet<wire::ToController>& outlet_;
     OnRefusal on_refusal_;
@@ -149,6 +158,7 @@ private:
     bool is_parting_ = false;
     Instant expected_until_ = Instant::min();
     Instant deliver_at_ = never;
+    Instant release_at_ = never;  ///< The first of the clients'.
 };
 
 }  // namespace punctual

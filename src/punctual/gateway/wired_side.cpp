@@ -86,7 +86,7 @@ void WiredSide::Parts::advance(Instant now) {
     if (now >= tick_at) tick(now);
     if (now >= replicator.next_wakeup()) replicator.on_wakeup(now);
     if (now >= repair.next_wakeup()) repair.on_wakeup(now);
-    if (now >= clients.next_wakeup()) clients.deliver(now, {});
+    if (now >= clients.next_wakeup()) clients.on_wakeup(now);
     checkpoints.advance(now);
     log.flush(now, replicator.batches_at_once(now));
     administrators.report(now);
@@ -230,7 +230,13 @@ void WiredSide::Parts::on_synced(Instant now, const BatchId& batch, BatchLog::So
 }
 
 void WiredSide::Parts::on_safe(Instant now, const std::vector<Arrival>& arrivals) {
-    clients.deliver(now, arrivals);
+    Instant first_expiry = never;
+    for (const Arrival& arrival : arrivals) {
+        const FlowSpec* flow = directory.find(arrival.flow);
+        if (flow != nullptr && arrival.sent_after + flow->deadline > now)
+            first_expiry = std::min(first_expiry, arrival.sent_after + flow->deadline);
+    }
+    clients.deliver(now, arrivals, first_expiry);
     for (const Arrival& arrival : arrivals) {
         last_arrivals.add(arrival);
         valves.add(arrival);
