@@ -132,6 +132,31 @@ class Export(ServingTest):
         end = rows(file)[-1]["time"]
         self.assertEqual(identities(rows(file), end), identities(self.history("PT-1.PV"), end))
 
+    def test_a_place_that_was_left_behind_gives_way_to_a_new_cursor_and_spares_an_export(self) -> None:
+        self.run_plant()
+        file = self.scratch / "followed.json"
+        command: list[str | Path] = ["history", "PT-1.PV", "--json", "--append", file]
+        follower = self.start(*command)
+        eventually(lambda: file.exists() and file.read_text().count('"cursor"') > 2)
+        self.finish(follower, interrupt=True)
+        followed = [json.loads(line) for line in file.read_text().splitlines()]
+        place = next(index for index, row in enumerate(followed) if "cursor" in row)
+
+        export = self.punctual("history", "PT-1.PV", "--json")
+        file.write_text(export)
+        self.assertIn("name a new file", self.punctual(*command, "--to=0s", status=2))
+        self.assertEqual(file.read_text(), export)
+
+        command += ["--after", followed[place]["cursor"], "--to=0s"]
+        file.unlink()
+        self.finish(self.start(*command))
+        again = [json.loads(line)["serial"] for line in file.read_text().splitlines()]
+        self.assertEqual(again[:1], [followed[place + 1]["serial"]])
+        # A service that always gives that cursor repeats nothing after a rotation.
+        file.unlink()
+        self.finish(self.start(*command))
+        self.assertFalse({json.loads(line)["serial"] for line in file.read_text().splitlines()} & set(again))
+
     def test_rotated_files_together_have_each_row_once(self) -> None:
         self.run_plant()
         file = self.scratch / "followed.csv"

@@ -24,6 +24,8 @@ struct KeptPlace {
     std::string subject;
     std::string last_written;
     HistoryCursors cursors;
+    std::string after;
+    std::string first_page;  ///< Empty, unless the file's first rows were being written.
 };
 
 std::optional<KeptPlace> kept_place(const std::filesystem::path& path) {
@@ -31,7 +33,8 @@ std::optional<KeptPlace> kept_place(const std::filesystem::path& path) {
     std::istringstream lines(net::read_file(path));
     KeptPlace kept;
     std::string cursor;
-    for (std::string* line : {&cursor, &kept.last_written, &kept.subject}) std::getline(lines, *line);
+    for (std::string* line : {&cursor, &kept.last_written, &kept.subject, &kept.after, &kept.first_page})
+        std::getline(lines, *line);
     auto cursors = parse_cursors(cursor);
     if (!cursors) throw BadInput(fmt::format("{}: is damaged, or no file of `history --append`", path.string()));
     kept.cursors = std::move(*cursors);
@@ -73,8 +76,13 @@ std::size_t commas_between_cells(std::string_view line) {
 
 }  // namespace
 
-FollowedFile::FollowedFile(std::filesystem::path path, const HistoryLayout& layout, std::string subject)
-    : path_(std::move(path)), cursor_path_(path_.string() + ".cursor"), layout_(layout), subject_(std::move(subject)) {
+FollowedFile::FollowedFile(std::filesystem::path path, const HistoryLayout& layout, std::string subject,
+                           std::string after)
+    : path_(std::move(path)),
+      cursor_path_(path_.string() + ".cursor"),
+      layout_(layout),
+      subject_(std::move(subject)),
+      after_(std::move(after)) {
     try {
         open();
     } catch (const std::system_error& error) {
@@ -101,16 +109,18 @@ void FollowedFile::open() {
         start.starts_with(found_start) || (last && !layout_.json && !found_start.starts_with("time,") &&
                                            commas_between_cells(last->line) == commas_between_cells(heading));
     // Without a cursor, JSON may be an export's.
-    const bool is_own = last || size == 0 || (size < longest_tail && (kept || !layout_.json));
+    const bool may_be_torn = !layout_.json || (kept && !kept->first_page.empty());
+    const bool is_own = last || size == 0 || (size < longest_tail && may_be_torn);
     if (!has_columns || !is_own) {
         throw BadInput(
             fmt::format("{}: has no cursor of `history --follow` with these columns; name a new file", path_.string()));
     }
 
+    if (kept && after_.empty()) after_ = kept->after;
     if (last) {
         last_written_ = layout_.cursor_in(last->line);
         cursors_ = kept && kept->last_written == last_written_ ? kept->cursors : parse_cursors(last_written_).value();
-    } else if (kept) {
+    } else if (kept && kept->after == after_) {
         cursors_ = kept->cursors;
     } else if (size >= heading.size() + time_letters) {
         first_cut_off_ = parse_time(read_part(reader, heading.size(), time_letters), net::utc_now());
@@ -134,6 +144,7 @@ void FollowedFile::append(std::string_view lines, const HistoryCursors& cursors)
             throw BadInput(fmt::format("{}: another program has changed it. Start again to go on from its last cursor",
                                        path_.string()));
     }
+    if (size_ == 0 && !lines.empty()) keep_place(true);
     const std::string heading = size_ == 0 ? layout_.heading() : "";
     for (const std::string_view text : {std::string_view(heading), lines}) {
         write_out(text, file_.number());
@@ -142,9 +153,13 @@ void FollowedFile::append(std::string_view lines, const HistoryCursors& cursors)
     // FILE.cursor must never be ahead of the rows, whenever the power fails.
     net::require_success(fdatasync(file_.number()) == 0, path_.string());
     cursors_ = cursors;
-    const std::string text = to_text(cursors);
-    if (!lines.empty()) last_written_ = text;
-    net::write_private_file(cursor_path_, fmt::format("{}\n{}\n{}\n", text, last_written_, subject_));
+    if (!lines.empty()) last_written_ = to_text(cursors);
+    keep_place(false);
+}
+
+void FollowedFile::keep_place(bool begins_first_page) const {
+    net::write_private_file(cursor_path_, fmt::format("{}\n{}\n{}\n{}\n{}\n", to_text(cursors_), last_written_,
+                                                      subject_, after_, begins_first_page ? "first page" : ""));
 }
 
 }  // namespace punctual::cli

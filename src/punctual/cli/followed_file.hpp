@@ -12,8 +12,9 @@ class FollowedFile {
 public:
     /// Opens and locks it, and cuts off any rows after its last cursor, which will come again. `subject` stands for the
     /// options that choose the rows. Throws BadInput, having changed nothing, if the file has other contents or another
-    /// process is writing it.
-    FollowedFile(std::filesystem::path path, const HistoryLayout& layout, std::string subject);
+    /// process is writing it. `after` is the option's cursor, or empty. FILE.cursor gives way to one that it has not
+    /// seen.
+    FollowedFile(std::filesystem::path path, const HistoryLayout& layout, std::string subject, std::string after);
 
     /// Where to go on from. None if nothing has been followed into it.
     [[nodiscard]] const HistoryCursors& cursors() const { return cursors_; }
@@ -25,11 +26,13 @@ public:
 private:
     void open();
     [[nodiscard]] bool is_as_left() const;
+    void keep_place(bool begins_first_page) const;
 
     std::filesystem::path path_;
     std::filesystem::path cursor_path_;
     HistoryLayout layout_;
     std::string subject_;
+    std::string after_;
     net::Descriptor file_;
     std::uint64_t size_ = 0;
     std::string last_written_;  ///< The cursor of the last row, whichever file has that now.

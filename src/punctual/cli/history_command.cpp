@@ -129,7 +129,7 @@ public:
 
         std::optional<FollowedFile> appended;
         if (appended_) {
-            appended.emplace(*appended_, layout, subject());
+            appended.emplace(*appended_, layout, subject(), after_.value_or(""));
             if (!appended->cursors().empty()) cursors = appended->cursors();
         }
         if (!cursors.empty() && cursors.contains("") == layout.has_area)
