@@ -121,6 +121,22 @@ class Backups(SpreadTest):
         self.assertEqual((self.scratch / "copy/%DCbersicht.txt").read_text(), "a note")
         self.assertTrue((self.scratch / "copy/scenarios/calm.toml").exists())
 
+    def test_a_stopped_gateways_store_is_taken_from_where_it_last_ran(self) -> None:
+        self.finish(self.run_plant(), interrupt=True)
+        folder, moved = self.state / "gateways/GW-1", self.scratch / "moved"
+        shutil.copytree(folder / "disk", moved)
+        left = self.punctual("stored", folder)
+        self.start("air", self.plant, "--folder", self.state / "air")
+        self.start("devices", self.state / "devices")
+        gateways = [self.start("gateway", self.state / "gateways" / name, *(["--disk", moved] * (name == "GW-1")))
+                    for name in GATEWAYS]
+        eventually(lambda: len(self.punctual("stored", folder, "--disk", moved)) > len(left))
+        for gateway in gateways:
+            self.finish(gateway, interrupt=True)
+        self.assertIn("3 of 3", self.punctual("backup", "saved"))
+        self.assertEqual(self.punctual("stored", self.scratch / "saved/state/gateways/GW-1"),
+                         self.punctual("stored", folder, "--disk", moved))
+
     def test_a_stopped_plant_is_saved_and_no_damaged_backup_or_later_history_is_written_over(self) -> None:
         run = self.run_plant()
         until, rows, _ = self.make_a_past()

@@ -8,6 +8,7 @@
 #include "punctual/live/gateway/store_sender.hpp"
 #include "punctual/live/gateway/unseen_backups.hpp"
 #include "punctual/live/provisioning/consult.hpp"
+#include "punctual/live/provisioning/disk_owner.hpp"
 #include "punctual/live/provisioning/left_stores.hpp"
 #include "punctual/net/dialer.hpp"
 #include "punctual/net/machine_clock.hpp"
@@ -145,7 +146,7 @@ std::map<std::string, std::string> fetch_stores(const StateFolder& state, const 
     for (const auto& [name, fetch] : fetches) {
         std::string failure = fetch.failure();
         if (!failure.empty() && local.contains(name)) {
-            failure = copy_local_store(state.gateway(name) / disk_folder, copy.gateway(name) / disk_folder);
+            failure = copy_local_store(last_disk_of(state.gateway(name)), copy.gateway(name) / disk_folder);
             if (failure.empty() && !may_have_left_store(state, name)) {
                 leave_word(state.gateway(name), net::identity_of(access.credential).name);
             } else if (failure.empty()) {

@@ -8,6 +8,7 @@
 #include "punctual/gateway/store_tracker.hpp"
 #include "punctual/gateway/stored_format.hpp"
 #include "punctual/host/boot_counter_file.hpp"
+#include "punctual/host/log_line.hpp"
 #include "punctual/migration/kinship.hpp"
 #include "punctual/plant/plant.hpp"
 
@@ -17,6 +18,8 @@ namespace {
 constexpr const char* plant_note = "plant";
 /// In the gateway's folder, once it has had a store that names the plant.
 constexpr std::string_view named_file = "store.named";
+/// Likewise, while its store is not in the folder. It has the store's path.
+constexpr std::string_view elsewhere_file = "disk.note";
 
 /// A disk may be thrown away, so this tells nothing of the key.
 Buffer fingerprint(const Key& plant_key) {
@@ -66,6 +69,7 @@ void DiskOwner::prepare() const {
 Notes DiskOwner::take(DiskWriter& writer) const {
     const StoreContents contents = writer.contents();
     judge(contents);
+    note_place();
     StoreWrite naming{.notes = adopt_ ? Kinship::vouching_notes() : Notes{}};
     if (find_note<Buffer>(contents.notes, plant_note) != plant_) naming.notes[plant_note] = to_note(plant_);
     naming.notes.merge(first_lists_notes(directory_, contents.notes));
@@ -76,6 +80,21 @@ Notes DiskOwner::take(DiskWriter& writer) const {
         return {};  // The next start tries again.
     }
     return {};
+}
+
+void DiskOwner::note_place() const try {
+    const Path disk = absolute(disk_);
+    if (disk == absolute(folder_ / disk_folder)) {
+        std::filesystem::remove(folder_ / elsewhere_file);
+    } else if (disk != last_disk_of(folder_)) {
+        net::write_private_file(folder_ / elsewhere_file, disk.native());
+    }
+} catch (const std::system_error& error) {
+    host::log_line(fmt::format("a backup while this gateway is off may not find its store: {}", error.what()));
+}
+
+Path last_disk_of(const Path& folder) {
+    return exists(folder / elsewhere_file) ? Path(net::read_file(folder / elsewhere_file)) : folder / disk_folder;
 }
 
 void DiskOwner::judge(const StoreContents& contents) const {

@@ -26,6 +26,7 @@ public:
 
 private:
     void judge(const StoreContents& contents) const;
+    void note_place() const;
 
     Path folder_;
     Path disk_;
@@ -35,5 +36,8 @@ private:
     bool has_run_;
     bool upgrading_;
 };
+
+/// Where the gateway of that folder kept its store when it last ran.
+[[nodiscard]] Path last_disk_of(const Path& folder);
 
 }  // namespace punctual::live
