@@ -11,3 +11,5 @@ Found by testers, who are models, on real processes.
 **Fix.** A controller [says at each beat how far it has written](../carried-commands.md#the-controllers-word). A warning runs from there to 2 s after the last failure, is not stored if that word has passed the failures, and is withdrawn if it passes them later.
 
 **Test.** In `CarriedCommand`: `IsNotDoubtedForGatewaysThatFailedLongBeforeItsController`, `IsNotDoubtedIfItsControllerLeftWhileTwoGatewaysWereOff`, `IsNoLongerWarnedOfOnceSuchACutHasHealed`, and, for the warnings that must stay, `IsDoubtedAtTheGatewaysFailureIfItsControllerNeverWroteThoseRows` and `IsStillWarnedOfAfterSuchACutWhileItsControllerHasNotWritten`. The fixture's client now gives that word, as a controller does. `RowWindow.LeavesOutJustTheWarningThatHasBeenWithdrawn` covers exports.
+
+**Nearby.** A gateway that had failed took any peer that answered for one that had its copies, even one with a new disk. In a plant of two, a power cut and one new disk then gave no warning. Now a peer must know of that controller: `CarriedByOneOfTwo.IsWarnedOfAfterABlackoutThatCostsTheOtherItsDisk`.

@@ -6,6 +6,7 @@
 #include "punctual/mesh/frame/message_list.hpp"
 #include "punctual/mesh/frame/parcel.hpp"
 #include "punctual/mesh/frame/proof_body.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -217,6 +218,18 @@ TEST_F(FailSafeReports, OutlastOrderlyStopsWithTheirTrueTimes) {
     EXPECT_EQ(std::next(stored.begin())->second.next_serial, 101);
     EXPECT_THAT(losses, IsEmpty());
     EXPECT_THAT(device->bequest(now), IsEmpty());
+}
+
+TEST_F(FailSafeReports, KnownIssueOfAValveThatItsDeviceNoLongerOpensAreNeverSent) {
+    store_for(5s);
+    const std::size_t before = stored.size();
+    swallows = true;
+    obey_and_fail_safe(100);
+    device_opens_flows = false;
+    restart_device(device->bequest(now));
+    swallows = false;
+    store_for(45s);
+    expect_known_issue(stored.size() - before, {.right = 1U, .at_worst = 0U});
 }
 
 TEST_F(FailSafeReports, SayThatActionsWereLostIfThePowerGoesAfterAnOrderlyStop) {

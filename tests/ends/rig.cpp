@@ -111,6 +111,7 @@ void Rig::restart_device(const Buffer& bequest, Duration since_bequest) {
     device_config.bequest = bequest;
     device_config.since_bequest = since_bequest;
     device.emplace(now, device_config, radio_, *device_counter, listener, drops);
+    if (!device_opens_flows) return;
     for (const auto& [id, flow] : flows_) device->open(now, flow);
 }
 

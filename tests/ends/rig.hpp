@@ -34,7 +34,8 @@ public:
 
     Instant now = start;
     Flash device_flash;
-    /// These two count from the next restart of the device.
+    /// These three count from the next restart of the device.
+    bool device_opens_flows = true;
     BootCounter* device_counter = &device_flash;
     std::string flow_name_at_device;
     Meaning meaning_at_device = Meaning::bare_float;

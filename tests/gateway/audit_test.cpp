@@ -349,25 +349,32 @@ TEST(Audit, TheTrailOutlivesTheReadingsOfItsTimeAndARestart) {
     EXPECT_THAT(cluster.ask(1, request).rows, IsEmpty());
 }
 
-TEST(Audit, KnownIssueEntriesThatAreOlderThanTheReadingsAreNotCopiedToANewDisk) {
+TEST(Audit, EntriesThatAreOlderThanTheReadingsOutlastTheReplacementOfEveryDisk) {
     Cluster cluster(3, {.retention = {.bytes = 1 << 20}});
-    cluster.act(0, [&](WiredSide& side, Instant now) { side.revoke(now, {"client"}); });
+    constexpr std::size_t entries = 250;
+    for (std::size_t entry = 0; entry < entries; ++entry) {
+        cluster.act(0, [&](WiredSide& side, Instant now) {
+            side.record(now, AuditEvent::backup, "ann", std::to_string(entry));
+        });
+    }
     cluster.run_with_readings(3s, 3ms);
-    const wire::HistoryRequest request{.flow = wire::audit_flow, .kind = wire::RowKind::audit, .to = cluster.utc()};
-    const auto holders = [&] {
-        return std::ranges::count_if(std::array<std::size_t, 3>{0, 1, 2},
-                                     [&](std::size_t gateway) { return !cluster.ask(gateway, request).rows.empty(); });
-    };
+    const wire::HistoryRequest request{
+        .flow = wire::audit_flow, .kind = wire::RowKind::audit, .to = cluster.utc(), .limit = 1000};
     const Serial last = *cluster.on_disk(1).rbegin();
     for (std::size_t gateway = 0; gateway < 3; ++gateway) {
         while (cluster.on_disk(gateway).contains(last)) cluster.run_with_readings(5s, 3ms);
     }
-    ASSERT_EQ(holders(), 3);
-    replace_machine(cluster, 1, Provisioned::later);
-    cluster.start(1);
-    cluster.run_for(60s);
-    ASSERT_THAT(cluster.on_disk(1), ::testing::Not(IsEmpty()));
-    expect_known_issue(holders(), {.right = 3, .at_worst = 2});
+    const std::vector<wire::HistoryRow> trail = cluster.ask(0, request).rows;
+    ASSERT_EQ(trail.size(), entries);
+    for (std::size_t gateway = 0; gateway < 3; ++gateway) {
+        replace_machine(cluster, gateway, Provisioned::later);
+        cluster.start(gateway);
+        cluster.run_for(10s);
+        cluster.power_off(gateway);
+        cluster.start(gateway);
+        cluster.run_for(1s);
+    }
+    for (std::size_t gateway = 0; gateway < 3; ++gateway) EXPECT_TRUE(cluster.ask(gateway, request).rows == trail);
 }
 
 TEST(Audit, NoNumberOfRefusalsDisplacesAChangeFromTheArchive) {

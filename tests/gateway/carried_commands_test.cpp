@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "gateway/cluster.hpp"
 
 namespace punctual::testing {
@@ -11,7 +13,8 @@ using ::testing::IsEmpty;
 /// The client holds the valve, and has sent it a command through gateway 0.
 class CarriedCommand : public ::testing::Test {
 protected:
-    CarriedCommand() {
+    explicit CarriedCommand(std::size_t gateways = 3) : all(gateways), cluster(gateways) {
+        std::iota(all.begin(), all.end(), 0);
         cluster.after_client_beat = [this](std::size_t gateway) {
             cluster.send(gateway, wire::CommandsWritten{std::min(cluster.now() - 200ms, unwritten_from), unanswered});
         };
@@ -57,12 +60,26 @@ protected:
                std::ranges::count(reply.changes, wire::RowKind::dropped, &wire::HistoryRow::kind) > 0;
     }
 
-    static constexpr std::array<std::size_t, 3> all{0, 1, 2};
-    Cluster cluster{3};
+    std::vector<std::size_t> all;
+    Cluster cluster;
     UtcTime sent_at;
     Instant unwritten_from = never;
     std::vector<wire::CommandsWritten::Unanswered> unanswered;
 };
+
+class CarriedByOneOfTwo : public CarriedCommand {
+protected:
+    CarriedByOneOfTwo() : CarriedCommand(2) {}
+};
+
+TEST_F(CarriedByOneOfTwo, IsWarnedOfAfterABlackoutThatCostsTheOtherItsDisk) {
+    cluster.run_for(1ms);
+    cut_the_client_off();
+    for (const std::size_t gateway : all) cluster.power_off(gateway);
+    cluster[1].disk = {};
+    crash_with({0, 1});
+    EXPECT_EQ(std::ranges::count(ask(1).changes, wire::RowKind::dropped, &wire::HistoryRow::kind), 1);
+}
 
 TEST_F(CarriedCommand, IsForgottenIfItsControllerLives) {
     cluster.run_for(5s);

@@ -2,7 +2,6 @@
 
 #include "gateway/cluster.hpp"
 #include "punctual/values/payload_format.hpp"
-#include "support/known_issue.hpp"
 
 namespace punctual::testing {
 namespace {
@@ -82,20 +81,81 @@ TEST_F(FailSafeRows, ThatAreReportedWithAndWithoutTheirValueAreOneWithIt) {
     EXPECT_THAT(stored_at(1), ::testing::ElementsAre(has_value, has_value));
 }
 
-// The valve fails safe as it is removed, and no gateway takes its device's key any more.
-TEST_F(FailSafeRows, KnownIssueOfAValveThatIsRemovedWithItsDeviceAreMissingWithNoWarning) {
-    cluster.hear(0, valve);
-    cluster.run_for(100ms);
-    Directory& lists = cluster.directory;
-    const Address device = lists.flows.at(number(valve)).spec.device;
-    std::erase_if(lists.flows, [&](const FlowEntry& flow) { return flow.spec.device == device; });
-    std::erase_if(lists.devices, [&](const DeviceEntry& node) { return node.address == device; });
-    ++lists.version;
-    cluster.act(0, [&](WiredSide& side, Instant now) { side.follow(now, lists); });
-    cluster.run_for(10s);
-    ASSERT_EQ(cluster[1].side->directory().version, lists.version);
-    const wire::HistoryReply reply = cluster.ask(1, {1, valve, wire::RowKind::fail_safe, {}, cluster.utc(), 0, 10});
-    expect_known_issue(reply.rows.size() + reply.changes.size(), {.right = ::testing::Gt(0U), .at_worst = 0U});
+/// The valve fails safe as it is removed, and may have no way left to say so.
+class RemovedValve : public ::testing::Test {
+protected:
+    void remove(bool with_device) {
+        Directory& lists = cluster.directory;
+        const Address device = lists.flows.at(number(valve)).spec.device;
+        std::erase_if(lists.flows, [&](const FlowEntry& flow) {
+            return flow.spec.id == valve || (with_device && flow.spec.device == device);
+        });
+        std::erase_if(lists.devices, [&](const DeviceEntry& node) { return with_device && node.address == device; });
+        ++lists.version;
+        cluster.act(0, [&](WiredSide& side, Instant now) { side.follow(now, lists); });
+        removed_at = cluster.utc();
+        cluster.run_for(10s);
+        ASSERT_EQ(cluster[1].side->directory().version, lists.version);
+    }
+    void obey(std::size_t gateway) {
+        obeyed = cluster.hear(gateway, valve);
+        cluster.run_for(100ms);
+    }
+    void report(std::size_t gateway) {
+        cluster.act(gateway, [&](WiredSide& side, Instant now) {
+            side.on_fail_safes(now, {{.flow = valve, .id = FailSafeId{7}, .at = now, .next_serial = obeyed + 1}});
+        });
+        cluster.run_for(3s);
+    }
+    /// How many gateways warn about a second from so long after the removal.
+    std::size_t warnings(Duration after = 0s) {
+        std::size_t count = 0;
+        for (std::size_t gateway = 0; gateway < gateways; ++gateway) {
+            const UtcTime from = removed_at + after;
+            count += cluster.ask(gateway, {1, valve, wire::RowKind::fail_safe, from, from + 1s, 0, 10}).changes.size();
+        }
+        return count;
+    }
+
+    /// So that some lack its receipts.
+    static constexpr std::size_t gateways = 5;
+    Cluster cluster{gateways};
+    Serial obeyed = 0;
+    UtcTime removed_at;
+};
+
+TEST_F(RemovedValve, ThatGoesWithItsDeviceLeavesAWarningForJustThatTime) {
+    obey(0);
+    remove(true);
+    for (std::size_t gateway = 0; gateway < gateways; ++gateway) {
+        cluster.power_off(gateway);
+        cluster.start(gateway);
+        cluster.run_for(10s);
+    }
+    EXPECT_EQ(warnings(), gateways);
+    EXPECT_EQ(warnings(-2s), 0);
+    EXPECT_EQ(warnings(10s), 0);
+}
+
+TEST_F(RemovedValve, IsWarnedOfUntilItReportsToAnyGateway) {
+    obey(0);
+    remove(false);
+    EXPECT_EQ(warnings(), gateways);
+    report(3);
+    EXPECT_EQ(warnings(), 0);
+}
+
+TEST_F(RemovedValve, ThatHadFailedSafeAtAnotherGatewayLeavesNoWarning) {
+    obey(0);
+    obey(2);
+    report(2);
+    remove(true);
+    EXPECT_EQ(warnings(), 0);
+}
+
+TEST_F(RemovedValve, ThatWasNeverCommandedLeavesNoWarning) {
+    remove(true);
+    EXPECT_EQ(warnings(), 0);
 }
 
 TEST_F(FailSafeRows, CannotBeWrittenByAClient) {

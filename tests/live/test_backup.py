@@ -128,8 +128,8 @@ class Backups(SpreadTest):
         left = self.punctual("stored", folder)
         self.start("air", self.plant, "--folder", self.state / "air")
         self.start("devices", self.state / "devices")
-        gateways = [self.start("gateway", self.state / "gateways" / name, *(["--disk", moved] * (name == "GW-1")))
-                    for name in GATEWAYS]
+        gateways = [self.start("gateway", self.state / "gateways" / name) for name in GATEWAYS if name != "GW-1"]
+        gateways.append(self.start("gateway", folder, "--disk", moved))
         eventually(lambda: len(self.punctual("stored", folder, "--disk", moved)) > len(left))
         for gateway in gateways:
             self.finish(gateway, interrupt=True)

@@ -28,7 +28,9 @@ HistoryGap gap_of(const wire::HistoryRow& dropped) {
                    {dropped.flow}};
     if (dropped.code == number(wire::RowKind::fail_safe)) {
         gap.cause = HistoryGap::Cause::forgotten_fail_safes;
-        gap.reason = "the valve restarted, or was long cut off, and forgot fail-safe actions of this time";
+        gap.reason = dropped.text == "removed"
+                         ? "the valve was removed, and has not reported whether it failed safe at this time"
+                         : "the valve restarted, or was long cut off, and forgot fail-safe actions of this time";
     } else if (dropped.text == "unknown") {
         gap.reason =
             "a controller and a gateway failed together, so commands that were sent at this time may be missing";

@@ -23,6 +23,8 @@ std::pair<Serial, std::uint32_t> key_of_deed(const wire::HistoryRow& row) {
     return {row.serial, checksum(encoded(fmt::format("{}\t{}\t{}", row.code, entry.who, entry.detail)))};
 }
 
+std::uint64_t digest_of(const std::pair<Serial, std::uint32_t>& key) { return key.first ^ key.second; }
+
 std::string archive_note(const std::pair<Serial, std::uint32_t>& key) {
     return fmt::format("{}{:016x}{:08x}", archive_prefix, key.first, key.second);
 }
@@ -57,9 +59,11 @@ bool AuditArchive::keep(const Key& key, wire::HistoryRow row) {
     auto& of_event = by_event_[row.code];
     of_event.emplace(row.at, key);
     rows_.emplace(key, std::move(row));
+    digest_ += digest_of(key);
     if (of_event.size() > most_of_an_event) {
         const Key oldest = of_event.extract(of_event.begin()).value().second;
         rows_.erase(oldest);
+        digest_ -= digest_of(oldest);
         changes_[archive_note(oldest)] = {};
     }
     return rows_.contains(key);

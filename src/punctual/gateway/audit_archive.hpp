@@ -21,6 +21,8 @@ public:
     /// The rows of that span with the first so many serials from `from` on.
     [[nodiscard]] std::vector<wire::HistoryRow> find(const wire::TimeSpan& span, Serial from,
                                                      std::size_t serials) const;
+    /// The same for archives with the same deeds.
+    [[nodiscard]] std::uint64_t digest() const { return digest_; }
 
 private:
     /// A row's serial, and a checksum of what it tells.
@@ -31,6 +33,7 @@ private:
 
     Notes& changes_;
     std::map<Key, wire::HistoryRow> rows_;
+    std::uint64_t digest_ = 0;
     std::map<std::uint8_t, std::set<std::pair<UtcTime, Key>>> by_event_;
 };
 

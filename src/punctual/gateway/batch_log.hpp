@@ -122,6 +122,10 @@ public:
     [[nodiscard]] const Misdating& misdating() const { return misdating_; }
     [[nodiscard]] const LastChanges& last_changes() const { return last_changes_; }
     [[nodiscard]] const AuditArchive& audit_archive() const { return audit_archive_; }
+    /// For an audit row that comes in no batch.
+    void archive(const wire::HistoryRow& row) {
+        if (!closed_) audit_archive_.add(row);
+    }
     /// Whether rows of this time may have been trimmed.
     [[nodiscard]] bool is_past_retention(UtcTime time) const { return expiry_.is_past(expiry_.trimmed(), time); }
     [[nodiscard]] bool is_crowded() const { return !store_.has_room_to_spare(); }

@@ -84,7 +84,11 @@ bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, w
                        plant_started =
                            std::min(plant_started, now - std::clamp<Duration>(pong.running_for, 0s, oldest_plant));
                        ring.on_pong(now, peer, pong);
+                       archives.on_heard(now, link, peer);
                    },
+                   [&](const wire::RemovedValveRows& theirs) { removed_valves.on_peer(now, theirs); },
+                   [&](const wire::ArchiveWanted& wanted) { archives.on_wanted(peer, wanted); },
+                   [&](const wire::ArchivePage& page) { archives.on_page(now, peer, page); },
                    [&](const wire::Offer& offer) { repair.on_offer(now, peer, offer); },
                    [&](wire::Want& want) { repair.on_want(peer, std::move(want)); },
                    [&](const wire::Page& page) {

@@ -128,6 +128,14 @@ bool ValveMemory::has_action(FlowId valve, std::uint32_t digest) const {
     return valves_.contains(valve) && std::ranges::count(valves_.at(valve).actions, digest, digest_of) > 0;
 }
 
+wire::FailSafes ValveMemory::recall_removed(Instant now) const {
+    wire::FailSafes known;
+    for (const auto& [flow, valve] : valves_) {
+        if (ports_.directory.find(flow) == nullptr) add_to(known, now, valve);
+    }
+    return known;
+}
+
 wire::FailSafes ValveMemory::recall(Instant now) const {
     wire::FailSafes known{.recalled = true};
     for (const auto& [flow, valve] : valves_) {

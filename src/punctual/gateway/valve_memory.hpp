@@ -33,6 +33,7 @@ public:
     [[nodiscard]] bool has_action(FlowId valve, std::uint32_t digest) const;
     /// All that it has of the listed valves.
     [[nodiscard]] wire::FailSafes recall(Instant now) const;
+    [[nodiscard]] wire::FailSafes recall_removed(Instant now) const;
     /// Tells clients what copies have shown, in case they lack a link to the gateway that heard it, and saves the note.
     void tick(Instant now);
 

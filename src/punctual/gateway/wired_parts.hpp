@@ -7,6 +7,7 @@
 #include "punctual/gateway/access_control.hpp"
 #include "punctual/gateway/administrators.hpp"
 #include "punctual/gateway/arrival_memory.hpp"
+#include "punctual/gateway/audit_exchange.hpp"
 #include "punctual/gateway/boot_keeper.hpp"
 #include "punctual/gateway/carried_commands.hpp"
 #include "punctual/gateway/checkpoint_keeper.hpp"
@@ -19,6 +20,7 @@
 #include "punctual/gateway/lists_exchange.hpp"
 #include "punctual/gateway/mesh_peers.hpp"
 #include "punctual/gateway/receipt_completer.hpp"
+#include "punctual/gateway/removed_valves.hpp"
 #include "punctual/gateway/renewals.hpp"
 #include "punctual/gateway/repair.hpp"
 #include "punctual/gateway/replicator.hpp"
@@ -89,6 +91,7 @@ struct WiredSide::Parts {
     StoreTracker stores;
     Replicator replicator;
     AuditTrail audit{config, clock, ring, replicator};
+    AuditExchange archives{log, ring};
     ArrivalMemory last_arrivals;
     Repair repair;
     Clients clients;
@@ -97,6 +100,7 @@ struct WiredSide::Parts {
     ReceiptCompleter receipts{{carried, ring, ports.drops, std::bind_front(&Parts::on_arrival, this)}};
     ValveMemory valves;
     FailSafeKeeper fail_safes{{config, directory, clock, replicator, valves, clients, ports.mesh}};
+    RemovedValves removed_valves{notes_at_start, {log, ring, replicator, directory, clock, valves}};
     OwnerBook owners{[this](LinkId link, const wire::Owners& news) { to_clients.send(link, news); }};
     AccessControl access{{clients, directory, owners, ring, clock, audit, std::bind_front(&Parts::on_interests, this)}};
     CheckpointKeeper checkpoints;

@@ -138,6 +138,7 @@ void WiredSide::Parts::tick(Instant now) {
     const bool can_store = why_not_ready(now, log, ring).empty();
     if (const auto rows = silent_controllers.tick(now, can_store); !rows.empty()) replicator.add(now, rows, {});
     audit.tick(now, can_store);
+    removed_valves.tick(now, can_store);
     for (const Clients::Client& client : clients.all()) {
         send_pulse(now, client, not_ready);
         grants.set_silence(client.link, now - client.heard_at);

@@ -127,6 +127,25 @@ struct Page {
     }
 };
 
+/// Asks for one `ArchivePage` with the audit rows from that serial on: see `AuditExchange`.
+struct ArchiveWanted {
+    Serial from = 0;
+    std::uint64_t digest = 0;  ///< Of the sender's own archive.
+    static auto fields(auto& self) { return std::tie(self.from, self.digest); }
+};
+
+struct ArchivePage {
+    Serial from = 0;
+    std::vector<HistoryRow> rows;  ///< Empty if there are no more, or the archives are the same.
+    static auto fields(auto& self) { return std::tie(self.from, self.rows); }
+};
+
+/// The sender's last receipts, actions and warnings of valves that have left the lists: see `RemovedValves`.
+struct RemovedValveRows {
+    std::vector<HistoryRow> rows;
+    static auto fields(auto& self) { return std::tie(self.rows); }
+};
+
 /// Where flows' serials stand, for a gateway that has yet to hear them. The checkpoints have no state.
 struct SerialBlocks {
     std::vector<Checkpoint> blocks;
@@ -211,10 +230,10 @@ struct StoredSwitch {
     static auto fields(auto& self) { return std::tie(self.keys); }
 };
 
-using ToPeer =
-    std::variant<Batch, Synced, Ping, Pong, Offer, Want, Page, SerialBlocks, DirectoryStamp, DirectoryUpdate,
-                 BootCounts, Revoked, Checkpoints, PeerCustody, MeshBytes, Poll, PollAnswer, DirectorySaved, PlantKeys,
-                 AdoptedStreams, StoredSwitch, HighestTerms, CarriedCommand, CommandsWanted, KnownCommands>;
+using ToPeer = std::variant<Batch, Synced, Ping, Pong, Offer, Want, Page, SerialBlocks, DirectoryStamp, DirectoryUpdate,
+                            BootCounts, Revoked, Checkpoints, PeerCustody, MeshBytes, Poll, PollAnswer, DirectorySaved,
+                            PlantKeys, AdoptedStreams, StoredSwitch, HighestTerms, CarriedCommand, CommandsWanted,
+                            KnownCommands, ArchiveWanted, ArchivePage, RemovedValveRows>;
 
 }  // namespace punctual::wire
 
