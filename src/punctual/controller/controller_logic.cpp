@@ -525,6 +525,7 @@ void Controller::Logic::beat() {
     around.grants.flush(around.gateways);
     send_statuses();
     around.notes.flush(around.now, around.gateways);
+    if (flows.valves().empty()) return;
     Instant unsettled_from = around.now;
     for (const control::ValveFlow* valve : flows.valves())
         unsettled_from = std::min(unsettled_from, valve->unsettled_from());
