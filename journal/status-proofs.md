@@ -29,7 +29,7 @@ have cost more than they earned, or there is any other trouble. It is admitted w
 | of a flow whose allowance is used up | four times its longest lull |
 
 A **lull** is a time in which the flow kept to q and that ended in trouble again. The longest counts as 2 s at least and 15 minutes at most.
-A trial of the first three rows ends sooner once the flow has earned what it owes, and at least 4, but after a relapse not before its 8, 16 or 32 s. So a fast flow that is well above q is back in seconds.
+A flow that has earned what it owes, and at least 4, is spared what the second and third rows add for misses that have gone on and for the time between two marks. It is never spared the 4, 1, 3, 8, 16 or 32 s.
 A trial is given air like a promise, unless it would take over 15% of a radio's time: that flow has it in spare room. One that fails even so goes on in spare room for its own length before its next turn.
 A gateway that comes, a change of the plant, or the start or end of an alarm that more than doubles the flow's pace wipes out its relapses and lulls.
 A sensor whose serials show that it froze or restarted during its mark gets its allowance back.

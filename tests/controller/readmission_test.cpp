@@ -26,6 +26,17 @@ TEST_F(Readmission, WaitsWhileTheLatestReadingIsOlderThanTheBudgetLasts) {
     EXPECT_EQ(seat.state(pressure), FlowState::admitted);
 }
 
+TEST_F(Readmission, TheFirstTrialOfAFastSensorTakesItsFourSeconds) {
+    FlowSpec& spec = directory.flows[number(pressure)].spec;
+    spec.period = spec.min_period = 20ms;
+    spec.q = 0.9;
+    const Seat& seat = add({pressure});
+    repeat(195, 20ms, [&](int /*turn*/) { sample(pressure); });
+    EXPECT_EQ(seat.state(pressure), FlowState::pending);
+    repeat(50, 20ms, [&](int /*turn*/) { sample(pressure); });
+    EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+}
+
 TEST_F(Readmission, OfAFastSensorWaitsLongerAtEachRelapse) {
     directory.flows[number(pressure)].spec.period = 50ms;
     const Seat& seat = add({pressure});

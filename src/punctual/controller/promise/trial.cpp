@@ -89,8 +89,7 @@ Duration Trial::least_length(Risk risk) const {
 
 bool Trial::passed(Lookout& lookout, const Ledger& ledger, Risk risk) const {
     if (!turn_.since) return false;
-    const bool ends_early =
-        turn_.earned >= ledger.stake() && (!ledger.has_relapsed() || lookout.passed(*turn_.since + ledger.trial()));
+    const bool ends_early = turn_.earned >= ledger.stake() && lookout.passed(*turn_.since + ledger.trial());
     return (ends_early || lookout.passed(ledger.trial_ends(turn_.began, *turn_.since))) &&
            lookout.passed(*turn_.since + least_length(risk)) &&
            (risk == Risk::bearable || lookout.passed(weak_at_ + std::min(link_wait_, longest_wait_for_a_link)));
