@@ -86,5 +86,36 @@ TEST_F(ReturningCopy, LeavesItForTheTimeInWhichItsOriginalMayHaveRunOn) {
     EXPECT_NE(loss_told_by(cluster, 2, later), "");
 }
 
+/// A backup lacks GW-0's store. The parameter is the gateway that restarts before GW-2 has started.
+struct RestartInARestore : ::testing::TestWithParam<std::size_t> {};
+
+TEST_P(RestartInARestore, BringsNoLossOfThePast) {
+    Cluster cluster{3};
+    const UtcTime began = cluster.utc();
+    cluster.run_with_readings(10s, 10ms);
+    for (const std::size_t gateway : {0, 1, 2}) {
+        cluster.stop(gateway);
+        cluster[gateway].folder = wire::Folder::copied;
+    }
+    cluster[0].disk = {};
+    cluster.known_lives.clear();
+    const auto start = [&](std::size_t gateway) {
+        cluster.start(gateway);
+        cluster.run_for(5s);
+    };
+    start(0);
+    start(1);
+    cluster.stop(GetParam());
+    start(GetParam());
+    const UtcTime half_restored = cluster.utc();
+    start(2);
+    cluster.run_for(20s);
+    EXPECT_EQ(ask_all(cluster).serials.size(), cluster.heard.size());
+    EXPECT_EQ(loss_told_by(cluster, 2, began), "");
+    EXPECT_NE(loss_told_by(cluster, 2, half_restored - 7s), "") << "the originals may have run on";
+}
+
+INSTANTIATE_TEST_SUITE_P(Of, RestartInARestore, ::testing::Values(0, 1));
+
 }  // namespace
 }  // namespace punctual::testing

@@ -3,7 +3,6 @@ import os
 import shutil
 import subprocess
 
-from known_issue import equal_to, expect_known_issue
 from live_plant import FLOWS, eventually
 from spread_plant import SpreadTest
 
@@ -12,7 +11,7 @@ class LateGateway(SpreadTest):
     def trail(self, event: str) -> list[str]:
         return [row["detail"] for row in self.attempt("history", "--kind", "audit") if row["event"] == event]
 
-    def test_known_issue_one_that_gets_the_first_change_in_its_files_does_not_record_it_again(self) -> None:
+    def test_one_that_gets_the_first_change_in_its_files_does_not_record_it_again(self) -> None:
         self.spread()
         self.stop_gateways("GW-3")
         (self.plant / "flows.csv").write_text(FLOWS.replace("down,250,", "down,400,"))
@@ -23,9 +22,9 @@ class LateGateway(SpreadTest):
         eventually(lambda: self.start("backup", self.scratch / f"saved-{os.urandom(4).hex()}").wait() == 0)
         eventually(lambda: "the store of GW-3" in self.trail("backup"))
         changes = eventually(lambda: [row for row in self.trail("change") if "250 -> 400" in row])
-        expect_known_issue(len(changes), right=equal_to(1), at_worst=equal_to(2))
+        self.assertEqual(len(changes), 1)
 
-    def test_known_issue_a_restart_before_the_last_restored_one_starts_brings_no_warning_of_the_past(self) -> None:
+    def test_a_restart_before_the_last_restored_one_starts_brings_no_warning_of_the_past(self) -> None:
         self.spread()
         eventually(lambda: self.attempt("history", "PT-1.PV"))
         self.stop_gateways("GW-1")
@@ -51,5 +50,5 @@ class LateGateway(SpreadTest):
             said = subprocess.run([os.environ["PUNCTUAL"], "history", "PT-1.PV"], capture_output=True, text=True).stderr
             return said if "put back" in said else ""
 
-        expect_known_issue(eventually(warning), right=lambda said: "from the beginning" not in said,
-                           at_worst=lambda said: "GW-1 and GW-3" in said)
+        # The loss is taken back once the copies have made second copies of their rows.
+        eventually(lambda: (said := warning()) and "from the beginning" not in said)

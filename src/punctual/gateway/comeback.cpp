@@ -10,6 +10,9 @@ using State = wire::GoneStore::State;
 
 constexpr const char* comeback_note = "comeback";
 
+/// Stands for what a copy of that store lacks. Every gateway knows the id, since several copies may come back at once.
+StoreId rest_of(StoreId store) { return StoreId{number(store) ^ 0x5555'5555'5555'5555}; }
+
 }  // namespace
 
 Comeback::Comeback(const Notes& notes, BatchLog& log)
@@ -54,27 +57,37 @@ std::vector<StoreRecord> Comeback::gone_since(const StoreTable& table, Address o
     return stores;
 }
 
-bool Comeback::vouches_for(const StoreTable& table, const StoreRecord& store) const {
+bool Comeback::vouches_for(const StoreTable& table, const StoreRecord& store,
+                           const std::vector<StoreId>& retired) const {
     if (store.id != kept_.id || !store.gone || !kept_.unread.empty()) return false;
     if (!kept_.whole_until) return true;
     if (is_open(store) || store.gone->span.from >= *kept_.whole_until) return false;
     // If one went before the others, the original may have been given its rows, however old, after the copy was taken.
     std::vector<StoreRecord> gone = gone_since(table, store.address);
+    if (gone.empty()) return false;
     gone.push_back(store);
+    for (const StoreId id : retired) gone.push_back(*find_store(table, id));
     const auto went_with_all = [&](const StoreRecord& one) {
+        // A store makes no copies for an earlier one of its own gateway.
         return std::ranges::all_of(
-            gone, [&](const StoreRecord& other) { return one.id == other.id || went_together(one, other); });
+            gone, [&](const StoreRecord& other) { return one.address == other.address || went_together(one, other); });
     };
-    return gone.size() > 1 && std::ranges::all_of(gone, went_with_all);
+    return std::ranges::all_of(gone, went_with_all);
 }
 
-void Comeback::conclude(StoreTable& table, StoreId rest) {
+void Comeback::conclude(StoreTable& table, const std::vector<StoreId>& retired) {
     const StoreRecord store = *find_store(table, kept_.id.value());
     const wire::TimeSpan span = store.gone.value().span;
     if (kept_.whole_until) {
         wire::GoneStore lacked{{*kept_.whole_until, span.to}, State::settled};
-        for (const StoreRecord& other : gone_since(table, store.address)) lacked.lost_with.push_back(other.id);
-        merge(table, StoreRecord{rest, store.address, store.name, store.listed_in, lacked});
+        for (const StoreId id : retired) {
+            const wire::TimeSpan its = find_store(table, id)->gone.value().span;
+            lacked.span.to = std::max(lacked.span.to, its.to);
+            merge(table, id, {its, State::returned});
+        }
+        for (const StoreRecord& other : gone_since(table, store.address))
+            lacked.lost_with.insert(lacked.lost_with.end(), {other.id, rest_of(other.id)});
+        merge(table, StoreRecord{rest_of(store.id), store.address, store.name, store.listed_in, lacked});
     }
     merge(table, store.id, {span, State::returned});
     give_up();

@@ -15,16 +15,19 @@ public:
     void after_unreadable(StoreId id);
     /// The store is a copy, with this table and all of its rows up to that time.
     void after_copy(StoreId id, const StoreTable& table, UtcTime whole_until);
+    [[nodiscard]] bool is_of_copy() const { return kept_.whole_until.has_value(); }
     /// A witness has seen a later state of that store.
     void on_gone_back(StoreId id);
     void give_up() { save({}); }
 
     /// Follows the reading of those entries.
     void review();
-    /// Whether this disk can now stand in for that gone store.
-    [[nodiscard]] bool vouches_for(const StoreTable& table, const wire::StoreRecord& store) const;
-    /// Call it once this disk's rows have second copies. A store with the id `rest` stays gone with what a copy lacks.
-    void conclude(StoreTable& table, StoreId rest);
+    /// Whether this disk can now stand in for that gone store. A copy gives up an id at each start until it has heard
+    /// its peers, and stands in for all those `retired` ones too.
+    [[nodiscard]] bool vouches_for(const StoreTable& table, const wire::StoreRecord& store,
+                                   const std::vector<StoreId>& retired) const;
+    /// Call it once this disk's rows have second copies. A store with another id stays gone with what a copy lacks.
+    void conclude(StoreTable& table, const std::vector<StoreId>& retired);
 
 private:
     struct Kept {

@@ -52,6 +52,12 @@ DirectoryKeeper::DirectoryKeeper(const std::shared_ptr<const Directory>& given, 
     if (const auto names = notes.find(flow_names_note); names != notes.end()) names_ = names->second;
     followed_ = find_note<wire::DirectoryStamp>(notes, followed_note).value_or(wire::DirectoryStamp{});
     std::optional<Directory> kept = find_note<Directory>(notes, directory_note);
+    // The first change in its files waits for the peers like any later one, since they may have made it already.
+    if (!kept && given->version > 1) {
+        kept = find_note<Directory>(notes, first_note);
+        if (kept && !clash(*kept, *given).empty()) kept.reset();
+        if (kept) followed_ = stamp_of(*kept);
+    }
     put_in_force(
         with_past_flows(kept ? std::make_shared<const Directory>(std::move(*kept)) : given, flow_names_in(names_)));
     if (kept) {
@@ -69,11 +75,7 @@ DirectoryKeeper::DirectoryKeeper(const std::shared_ptr<const Directory>& given, 
     } else {
         followed_ = stamp_;
         // Every later version descends from the first.
-        if (stamp_.version > 1) {
-            save();
-            if (auto first = find_note<Directory>(notes, first_note))
-                replaced_ = std::make_shared<const Directory>(std::move(*first));
-        }
+        if (stamp_.version > 1) save();
     }
     confirm();
     if (auto earlier = find_note<std::optional<Directory>>(notes, confirmed_note).value_or(std::nullopt)) {

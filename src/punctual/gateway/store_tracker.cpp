@@ -116,6 +116,7 @@ void StoreTracker::open(const GatewayConfig& config, const Directory& directory,
     if (is_damaged) kept_.doubt.span.from = the_beginning;
     const bool is_copy = config.folder == wire::Folder::copied;
     if (!is_damaged && !is_copy) return;
+    if (!is_damaged && !had_caught_up_ && comeback_.is_of_copy()) return pass_over_own_id();
     const StoreId id = kept_.id;
     retire_own_id();
     if (!is_damaged && had_caught_up_) comeback_.after_copy(id, kept_.table, doubt.from);
@@ -216,12 +217,16 @@ void StoreTracker::take_new_id() {
 }
 
 void StoreTracker::retire_own_id() {
+    comeback_.give_up();
+    pass_over_own_id();
+}
+
+void StoreTracker::pass_over_own_id() {
     // No older copy of this disk accounts for this mark, so none will pass for the whole store.
     const wire::StoreMark own_mark = marks_.own(kept_.id, address_);
     merge(kept_.table, kept_.id, {.span = kept_.doubt.span, .lost_with = copied_for_, .last_seen = own_mark});
     kept_.doubt.retired.push_back(kept_.id);
     kept_.returning.reset();
-    comeback_.give_up();
     gone_dates_.on_gone(kept_.id, started_at_);
     take_new_id();
 }
@@ -427,12 +432,13 @@ void StoreTracker::make_second_copies() {
     for (const StoreRecord& store : kept_.table.stores) {
         if (store.gone && !has_made_copies_for(store, *store.gone)) owing.push_back(store.id);
     }
-    const auto back = std::ranges::find_if(
-        kept_.table.stores, [&](const StoreRecord& store) { return comeback_.vouches_for(kept_.table, store); });
+    const auto back = std::ranges::find_if(kept_.table.stores, [&](const StoreRecord& store) {
+        return comeback_.vouches_for(kept_.table, store, kept_.doubt.retired);
+    });
     if (back != kept_.table.stores.end()) {
         owing.push_back(back->id);
         if (second_copies_.left_for(back->id, all_time) == SecondCopies::Left::nothing)
-            comeback_.conclude(kept_.table, StoreId{ids_.bits()});
+            comeback_.conclude(kept_.table, kept_.doubt.retired);
     }
     has_news_ = has_news_ || (!owing.empty() && !was_owing);
     second_copies_.keep_only(owing);

@@ -120,6 +120,8 @@ private:
     void take_new_id();
     /// The disk lacks what it stored in the doubt.
     void retire_own_id();
+    /// The same, but what the disk could vouch for, it still can.
+    void pass_over_own_id();
     /// An earlier store at this address is gone with all its rows, and no table knew of it.
     void retire_unknown(StoreId id);
     void take_marks(const std::vector<wire::StoreMark>& marks);
