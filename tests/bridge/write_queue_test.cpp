@@ -71,6 +71,18 @@ TEST_F(QueuedWrites, OneThatHasNoTimeLeftOnceItsValveIsTakenIsRefusedAndTheNextG
     EXPECT_THAT(plant.commands, ElementsAre("2"));
 }
 
+TEST_F(QueuedWrites, OneThatTakesAFarValveWaitsForTheVotesWhileItsDeadlineAllows) {
+    plant.least_delay = 220ms;
+    write(control_valve, {1});
+    EXPECT_TRUE(queue.send());
+    plant.time += 220ms;
+    EXPECT_FALSE(queue.send());
+    plant.time += 220ms;
+    write(control_valve, {2}, ValveWrites::longest_wait);
+    EXPECT_FALSE(queue.send());
+    EXPECT_THAT(ends, ElementsAre(Dispatch::sent, Dispatch::late));
+}
+
 // The wire takes a quarter of D each way.
 TEST_F(QueuedWrites, KnownIssueTheWriteThatTakesAFarValveIsRefused) {
     plant.least_delay = 250ms;

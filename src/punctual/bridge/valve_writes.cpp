@@ -10,7 +10,8 @@ namespace punctual::bridge {
 bool ValveWrites::may_send(const Reception& write, const FlowSpec& flow, Instant now, Duration least_delay) const {
     // The controller sends nothing that may have expired by another clock.
     const Duration life = flow.deadline - control::drift_over(flow.deadline);
-    return now < write.earliest + std::min(life - least_delay, longest_wait) &&
+    const Duration for_votes = write.earliest <= taking_at_ ? 2 * least_delay : 0us;
+    return now < write.earliest + std::min(life - least_delay, longest_wait + for_votes) &&
            (write.connection == last_.connection || write.earliest >= last_.latest);
 }
 

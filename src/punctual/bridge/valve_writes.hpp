@@ -25,6 +25,8 @@ public:
     /// `least_delay` is as in `FlowStatus`.
     [[nodiscard]] bool may_send(const Reception& write, const FlowSpec& flow, Instant now,
                                 Duration least_delay = {}) const;
+    /// The writes that have come so far wait for the gateways' votes, and get the time that those need on the wire.
+    void on_taking(Instant now) { taking_at_ = now; }
     void on_sent(const Reception& write, const FlowSpec& flow);
     void on_unconfirmed(Instant issued);
     /// Whether, since the command of `confirmed`, each write has come in time and none has ended unconfirmed.
@@ -33,6 +35,7 @@ public:
 
 private:
     Reception last_;
+    Instant taking_at_ = Instant::min();
     Instant broken_after_ = Instant::min();
 };
 

@@ -83,7 +83,10 @@ Dispatch WriteDispatcher::command(const std::map<FlowId, Payload>& commands, con
         in_charge = in_charge && status.in_charge;
     }
     if (!can_go) return !is_timely ? Dispatch::late : are_reachable ? Dispatch::taken : Dispatch::unreachable;
-    if (!in_charge) return Dispatch::waits;
+    if (!in_charge) {
+        for (const auto& [valve, payload] : commands) valves_.at(valve).writes.on_taking(now);
+        return Dispatch::waits;
+    }
 
     for (const auto& [valve, payload] : commands) {
         valves_.at(valve).writes.on_sent(reception, format(valve)->flow());
