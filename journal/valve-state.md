@@ -35,4 +35,20 @@ A start reads at most 64 segments, which bounds the first one after the upgrade 
 A recall gives ages, not dates, so that a step of the clocks changes nothing that a running gateway has heard. Only what it has read from its disk is aged by its date.
 One flag, `Client::lacks_valves`, is set by new lists and by evidence that is withheld. That covers a hello, a wider scope and a pause.
 
-No format has changed. `FailSafes` has one more field, and a release without the note ignores it.
+## Restarts
+
+A restarted valve stands wherever its program starts it, and had nothing to report until its watchdog fired.
+
+| option | why not |
+|---|---|
+| A gateway notices the new life in a report | The valve may have obeyed a command before its first report, and a slow valve's position would then be lost for nothing |
+| A flag in every report | A lost one is made up for only after 4 to 20 s, and only one gateway's memory has it |
+| **The valve tells of its start as it does of an action** | Built. It repeats that until two disks have a `valve_start` row, and gives up once it obeys a command or fails safe. A valve without a fence says nothing, so a first start costs no air |
+
+The row's time is halfway between the start and the report, where both the last old receipt and the first new one are furthest from it.
+A replaced valve has no fence, so each gateway ends the receipt that it remembers when the lists change that valve's hardware.
+A valve that is off, or has lost its `.boot` file, still keeps its `last_confirmed` until its watchdog is due.
+
+## Formats
+
+No format of 0.4.0 has changed. `FailSafes` has one more field, and a release without the note ignores it.

@@ -24,6 +24,7 @@ public:
                 .in_charge = opened.contains(flow) && flow != taken,
                 .vacant = flow != taken,
                 .reachable = flow != cut_off,
+                .last_confirmed = confirmed_.contains(flow) ? std::optional(confirmed_.at(flow)) : std::nullopt,
                 .least_delay = least_delay};
     }
     [[nodiscard]] std::vector<GatewayStatus> gateways() const override {
@@ -63,6 +64,7 @@ public:
         const UtcTime sampled = date() - age;
         const Payload payload = format_of(listed, flow).pack(numbers);
         stored.push_back({flow, RowKind::arrival, stored.size(), sampled, 10ms, payload});
+        if (flow >= control_valve) confirmed_[flow] = {payload, time - age};
         last_arrivals[flow] = {flow, stored.back().serial, payload, time - age};
         return {flow, stored.back().serial, payload, time, time - age, 10ms, sampled + clock_error};
     }
@@ -71,6 +73,7 @@ public:
     }
     void deliver(FlowId flow, const std::vector<double>& numbers) { deliver(store(flow, numbers, {})); }
     void confirm(const CommandResult& result) {
+        confirmed_[result.flow] = {result.payload, result.issued};
         for (ControlListener* listener : listeners_) listener->on_command_result(result);
     }
     void admit_all() {
@@ -110,6 +113,7 @@ private:
         return {name, "", {.id = id, .direction = direction, .period = 1s, .deadline = 500ms, .payload_bytes = 9}};
     }
 
+    std::map<FlowId, ConfirmedCommand> confirmed_;
     std::vector<ControlListener*> listeners_;
     std::deque<std::pair<HistoryQuery, std::function<void(History)>>> queries_;
 };

@@ -9,7 +9,6 @@
 #include "punctual/bridge/user_layout.hpp"
 #include "punctual/client/position.hpp"
 #include "punctual/client/value.hpp"
-#include "support/known_issue.hpp"
 #include "support/scratch_folder.hpp"
 
 namespace punctual::bridge {
@@ -45,6 +44,8 @@ public:
     void propose(const Directory& /*directory*/) override {}
 
     void confirm(std::size_t command) {
+        if (command >= confirmed_) last_confirmed = {sent_.at(command).payload, sent_.at(command).issued};
+        confirmed_ = std::max(confirmed_, command);
         for (ControlListener* listener : listeners_) listener->on_command_result(sent_.at(command));
     }
     void deliver(const Reading& reading) {
@@ -78,6 +79,7 @@ public:
 
 private:
     bool rival_ = false;
+    std::size_t confirmed_ = 0;
     Directory listed_{.flows = {{"PV-1.OUT", "", {valve, Address{1}, Direction::down, 250ms, 100ms, 60ms, 0.99}}}};
     FlowState state_ = FlowState::pending;
     std::vector<ControlListener*> listeners_;
@@ -204,7 +206,7 @@ bool repeats(Duration age, Duration period, Duration watchdog = {}) {
     port.opened = true;
     port.list_timing(period, watchdog);
     port.last_confirmed = {format_of(port.directory(), valve).pack({80}), port.now() - age};
-    return client::repeat_position(port, valve).has_value();
+    return client::PositionKeeper().poll(port, valve).has_value();
 }
 
 TEST(RepeatedPosition, IsNeitherOneThatALaterReceiptMayReplaceNorOneThatARestartMayHaveEnded) {
@@ -213,12 +215,33 @@ TEST(RepeatedPosition, IsNeitherOneThatALaterReceiptMayReplaceNorOneThatARestart
     EXPECT_FALSE(repeats(15s, 10s));
 }
 
-TEST(RepeatedPosition, KnownIssueATakeoverUnderAShortWatchdogRepeatsACommandThatMayHaveBeenReplaced) {
-    expect_known_issue(repeats(500ms, 250ms, 700ms) ? 1 : 0, {.right = testing::Eq(0), .at_worst = testing::Eq(1)});
+TEST(RepeatedPosition, WaitsForALaterReceiptAsLongAsAShortWatchdogAllows) {
+    EXPECT_FALSE(repeats(500ms, 250ms, 700ms));
+    EXPECT_TRUE(repeats(620ms, 250ms, 700ms));
 }
 
-TEST(RepeatedPosition, KnownIssueATakeoverLateInALongWatchdogRepeatsNothing) {
-    expect_known_issue(repeats(3500ms, 100ms, 5s) ? 1 : 0, {.right = testing::Eq(1), .at_worst = testing::Eq(0)});
+TEST(RepeatedPosition, IsSentLateInALongWatchdog) {
+    EXPECT_TRUE(repeats(3500ms, 100ms, 5s));
+    EXPECT_FALSE(repeats(5min, 100ms, 10min));
+    EXPECT_TRUE(repeats(10min - 3s, 100ms, 10min));
+}
+
+TEST(RepeatedPosition, IsSentOnceTheValveCanBeReachedAndThenInEveryPeriod) {
+    OneValve port;
+    port.opened = true;
+    port.reachable = false;
+    port.list_timing(250ms, 700ms);
+    port.last_confirmed = {format_of(port.directory(), valve).pack({80}), port.now() - 650ms};
+    client::PositionKeeper keeper;
+    EXPECT_FALSE(keeper.poll(port, valve));
+    port.reachable = true;
+    int sent = 0;
+    for (int look = 0; look < 100; ++look, port.time += 10ms) {
+        if (!keeper.poll(port, valve)) continue;
+        ++sent;
+        port.last_confirmed->obeyed = port.now();
+    }
+    EXPECT_EQ(sent, 4);
 }
 
 TEST(RegisterBank, ShowsWhereAValveStandsWhateverItsSubstitute) {

@@ -79,31 +79,54 @@ protected:
     std::optional<sim::Simulation> simulation;
 };
 
-TEST_F(ValvePosition, KnownIssueTheLastConfirmedCommandOutlivesARestartOfTheValve) {
+TEST_F(ValvePosition, TheLastConfirmedCommandEndsWithARestartOfTheValve) {
     begin(10min, {{45s, 1s, event::PowerOff{{device}}}});
     ASSERT_TRUE(has_last_confirmed());
     ASSERT_TRUE(stands_at_command);
     simulation->run_for(40s);
     ASSERT_FALSE(stands_at_command);
-    expect_known_issue(has_last_confirmed(), {.right = false, .at_worst = true});
-    simulation->run_until(TrueTime{40s + 10min});
+    EXPECT_FALSE(simulation->controller().controller().status(valve).last_confirmed);
+    EXPECT_THAT(image->sample(valve, simulation->controller().controller().now()).numbers, testing::IsEmpty());
+    EXPECT_FALSE(has_last_confirmed());
+    command_for_a_period();
+    EXPECT_TRUE(has_last_confirmed());
+}
+
+TEST_F(ValvePosition, ItsRestartIsKnownAfterAPowerCutOfTheGatewaysThoughItIsOffByThen) {
+    begin(10min, {{45s, 1s, event::PowerOff{{device}}},
+                  {70s, 5min, event::PowerOff{{device}}},
+                  {71s, 1s, event::PowerOff{{0, 1, 2}}}});
+    simulation->run_until(TrueTime{80s});
     EXPECT_FALSE(has_last_confirmed());
 }
 
-TEST_F(ValvePosition, KnownIssueTheLastConfirmedCommandOutlivesAReplacementOfTheValve) {
-    begin(10min, {{45s, 5s, event::PowerOff{{device}}}});
+TEST_F(ValvePosition, ACommandAfterItsRestartIsKnownAfterAPowerCutOfTheGateways) {
+    begin(10min, {{45s, 1s, event::PowerOff{{device}}}, {71s, 1s, event::PowerOff{{0, 1, 2}}}});
+    simulation->run_until(TrueTime{65s});
+    command_for_a_period();
+    ASSERT_TRUE(stands_at_command);
+    simulation->run_until(TrueTime{80s});
+    EXPECT_TRUE(has_last_confirmed());
+}
+
+TEST_F(ValvePosition, TheLastConfirmedCommandEndsWithAReplacementOfTheValve) {
+    begin(10min, {{45s, 20s, event::PowerOff{{device}}}, {100s, 1s, event::PowerOff{{0, 1, 2}}}});
     ASSERT_TRUE(has_last_confirmed());
     simulation->run_until(TrueTime{46s});
     ++lists.version;
     ++lists.devices[device].hardware;
     simulation->provision(lists);
     simulation->controller().act([&](ControlPort& port) { port.propose(lists); });
+    EXPECT_FALSE(has_last_confirmed()) << "while it is off";
     simulation->run_for(30s);
     ASSERT_EQ(simulation->controller().controller().directory().version, lists.version);
     ASSERT_FALSE(stands_at_command);
-    expect_known_issue(has_last_confirmed(), {.right = false, .at_worst = true});
-    simulation->run_until(TrueTime{40s + 10min});
     EXPECT_FALSE(has_last_confirmed());
+    simulation->run_until(TrueTime{110s});
+    EXPECT_FALSE(has_last_confirmed());
+    simulation->run_for(20s);
+    command_for_a_period();
+    EXPECT_TRUE(has_last_confirmed());
 }
 
 TEST_F(ValvePosition, KnownIssueSlowReceiptsMakeATightWatchdogSeemToHaveRunOut) {

@@ -127,7 +127,7 @@ Sample ProcessImage::sample(FlowId flow, Instant now) const {
     if (tags_[number(flow)].payload.empty()) return {};
     const Tag& tag = tags_[number(flow)];
     const FlowSpec& spec = format(flow)->flow();
-    if (valve.watchdog_ran_out) return {{}, Quality::stale};
+    if (spec.direction == Direction::down && !valve.last_confirmed) return {{}, Quality::stale};
     Values values = values_in(*format(flow), tag.payload);
     if (!tag.sent_after) return {std::move(values.numbers), Quality::stale};
     const Duration age = now - *tag.sent_after;

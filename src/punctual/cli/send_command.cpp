@@ -86,9 +86,9 @@ public:
         if (take_over_ && promised_) {
             loop.run_until([&] { return is_ready() || plant.status(flow.id).in_charge; }, from_seconds(wait_s_));
             // Admission takes longer than a watchdog, and the ousted controller's commands have stopped.
-            while (!is_ready() && net::machine_now() < give_up) {
-                last_repeat_ = client::repeat_position(plant, flow.id).value_or(last_repeat_);
-                loop.run_until(is_ready, std::min<Duration>(flow.period, give_up - net::machine_now()));
+            for (client::PositionKeeper keeper; !is_ready() && net::machine_now() < give_up;) {
+                last_repeat_ = keeper.poll(plant, flow.id).value_or(last_repeat_);
+                loop.run_until(is_ready, 2ms);
             }
         } else {
             loop.run_until(is_ready, from_seconds(wait_s_));

@@ -5,23 +5,41 @@
 
 namespace punctual::client {
 
-/// Commands a valve to stay where it stands. A client that has ousted a controller calls this in every period until
-/// it sends its own command, or the watchdog would fire. Sends nothing unless it has the valve and is sure of its
-/// position.
-inline std::optional<CommandId> repeat_position(ControlPort& port, FlowId flow) {
-    const FlowStatus valve = port.status(flow);
-    if (!valve.in_charge || !valve.last_confirmed) return std::nullopt;
-    const PayloadFormat format = format_of(port.directory(), flow);
-    const FlowSpec& spec = format.flow();
-    const Duration age = port.now() - valve.last_confirmed->obeyed;
-    // Until then, the receipt of a later command may be on its way. A short watchdog can't wait for that.
-    const Duration watchdog = valve.watchdog.value_or(format.watchdog());
-    const Duration settled = std::min<Duration>(spec.period + 1s, watchdog - spec.deadline - spec.period);
-    // A valve that nobody keeps commanding may have restarted since. A slow one's watchdog outlasts an admission.
-    if (age < settled || age > std::min<Duration>(default_watchdog(spec), 5s)) return std::nullopt;
-    const Payload& position = valve.last_confirmed->payload;
-    if (position.size() != spec.payload_bytes || !format.refusal(position).empty()) return std::nullopt;
-    return port.send(flow, position, port.now());
-}
+/// Commands a valve to stay where it stands, for a client that has ousted a controller and can't send its own command
+/// yet. The watchdog would fire otherwise.
+class PositionKeeper {
+public:
+    /// `poll` must be called at least this often.
+    static constexpr Duration longest_gap = 20ms;
+
+    /// Sends nothing unless the client has the valve and is sure of its position, and at most one command a period.
+    std::optional<CommandId> poll(ControlPort& port, FlowId flow) {
+        const FlowStatus valve = port.status(flow);
+        if (!valve.can_command() || !valve.last_confirmed) return std::nullopt;
+        const PayloadFormat format = format_of(port.directory(), flow);
+        const FlowSpec& spec = format.flow();
+        const Instant now = port.now();
+        if (now < repeated_at_ + spec.period) return std::nullopt;
+        const bool goes_on = now <= repeated_at_ + 2 * (spec.period + longest_gap);
+        if (!goes_on && now < valve.last_confirmed->obeyed + wait(spec, valve.watchdog.value_or(format.watchdog())))
+            return std::nullopt;
+        const Payload& position = valve.last_confirmed->payload;
+        if (position.size() != spec.payload_bytes || !format.refusal(position).empty()) return std::nullopt;
+        repeated_at_ = now;
+        return port.send(flow, position, now);
+    }
+
+private:
+    /// The first repeat is as late as it can be, since news of a later command or of a restart may be on its way.
+    static Duration wait(const FlowSpec& spec, Duration watchdog) {
+        constexpr Duration time_for_more_tries = 3s;
+        const Duration last_chance = watchdog - spec.deadline - longest_gap;
+        const Duration next_receipt = spec.period + 1s;
+        return std::max(
+            {std::min(next_receipt, last_chance), last_chance - time_for_more_tries, spec.period + spec.deadline / 2});
+    }
+
+    Instant repeated_at_ = Instant::min();
+};
 
 }  // namespace punctual::client

@@ -50,6 +50,8 @@ struct FailSafeEvidence {
         loss,
         /// It has nothing to report, and wants an answer only for the date.
         call,
+        /// It has restarted, and had obeyed no command since then by `at`.
+        start,
     };
 
     FlowId flow{};

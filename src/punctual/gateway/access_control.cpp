@@ -138,7 +138,7 @@ bool AccessControl::vet(Instant now, const Client& client, wire::Checkpoints& ne
 bool AccessControl::vet(Instant now, const Client& client, wire::Notes& notes) {
     using enum wire::RowKind;
     const auto is_gateways_word = [](const wire::HistoryRow& row) {
-        return row.kind == arrival || row.kind == fail_safe || row.kind == audit;
+        return row.kind == arrival || row.kind == fail_safe || row.kind == audit || row.kind == valve_start;
     };
     if (!require(now, client, std::ranges::none_of(notes.rows, is_gateways_word), "write what only gateways do") ||
         encoded(notes).size() > max_notes_bytes)

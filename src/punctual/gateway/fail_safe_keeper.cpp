@@ -12,6 +12,7 @@ void FailSafeKeeper::on_reported(Instant now, const std::vector<FailSafeEvidence
     if (last.kind == FailSafeEvidence::Kind::call || lost_only_an_answer) return answer(now, last);
     wire::FailSafes news;
     for (const FailSafeEvidence& action : actions) news.rows.push_back(row_of(now, action));
+    if (last.kind == FailSafeEvidence::Kind::start) ports_.valves.add(now, news.rows.back());
     ports_.replicator.add(now, news.rows, [this, news, last](Instant stored_at) {
         if (last.kind == FailSafeEvidence::Kind::action) announce(stored_at, news);
         answer(stored_at, last);
@@ -19,6 +20,12 @@ void FailSafeKeeper::on_reported(Instant now, const std::vector<FailSafeEvidence
 }
 
 wire::HistoryRow FailSafeKeeper::row_of(Instant now, const FailSafeEvidence& item) const {
+    if (item.kind == FailSafeEvidence::Kind::start) {
+        return {.flow = item.flow,
+                .kind = wire::RowKind::valve_start,
+                .serial = number(item.id),
+                .at = ports_.clock.utc(item.at)};
+    }
     // The valve's clock has measured the item's age.
     const Duration error = ports_.clock.error() + scaled(now - item.at, 2e-6 * ports_.config.clock_ppm);
     const UtcTime earliest = ports_.clock.utc(item.at) - error;

@@ -23,11 +23,20 @@ constexpr Duration pause_in_receipts = 2s;
 constexpr Duration unknown_age = std::chrono::years{20};
 // Gateways' clocks agree better than this.
 constexpr Duration date_slack = 2s;
+// Gateways agree better than this on a receipt's time, and no valve is replaced so soon after it.
+constexpr Duration shortest_replacement = 100ms;
 
 struct ValvesNote {
+    struct Hardware {
+        FlowId valve{};
+        std::uint64_t device = 0;
+        static auto fields(auto& self) { return std::tie(self.valve, self.device); }
+    };
+
     LogPosition complete_to = 0;
     std::vector<wire::HistoryRow> rows;
-    static auto fields(auto& self) { return std::tie(self.complete_to, self.rows); }
+    std::vector<Hardware> hardware;
+    static auto fields(auto& self) { return std::tie(self.complete_to, self.rows, self.hardware); }
 };
 
 }  // namespace
@@ -37,12 +46,36 @@ ValveMemory::ValveMemory(Instant now, const Notes& found, Store& store, const Po
     const ValvesNote note = find_note<ValvesNote>(found, valves_note).value_or(ValvesNote{});
     for (const wire::HistoryRow& row : note.rows) keep({row, now});
     saved_to_ = note.complete_to <= last_end_ ? note.complete_to : 0;
+    for (const auto& [valve, device] : note.hardware) hardware_[valve] = device;
     if (!lists_valves()) return;
     std::optional<BatchLog::Extent> segment = ports_.log.last_below({});
     for (std::size_t read = 0; segment && segment->to > saved_to_ && read < most_segments_reread; ++read) {
         for (const StoreEntry& entry : store.read_now({std::max(segment->from, saved_to_), segment->to}))
             for_each_batch(entry.bytes, [&](const wire::Batch& batch) { add_old(now, batch); });
         segment = ports_.log.last_below(segment->from);
+    }
+    note_replacements(now);
+}
+
+void ValveMemory::note_replacements(Instant now) {
+    stamp_ = ports_.directory.stamp();
+    const Directory& lists = ports_.directory.directory();
+    std::map<Address, std::uint64_t> devices;
+    for (const DeviceEntry& device : lists.devices)
+        devices[device.address] = std::uint64_t{number(device.address)} << 32 | device.hardware;
+    for (const auto& [name, loop, spec] : lists.flows) {
+        if (spec.direction != Direction::down) continue;
+        const std::uint64_t present = devices[spec.device];
+        if (std::exchange(hardware_.try_emplace(spec.id, present).first->second, present) == present) continue;
+        saved_to_ = ~LogPosition{0};
+        if (!valves_.contains(spec.id)) continue;
+        // These lists may have come late, so they say nothing of receipts that only other gateways have.
+        if (const std::optional<Kept> last = valves_.at(spec.id).receipt) {
+            keep({{spec.id, wire::RowKind::valve_start, last->row.serial, last->row.at + shortest_replacement},
+                  last->happened + shortest_replacement,
+                  last->is_timed});
+            pass_on_at_[spec.id] = now;
+        }
     }
 }
 
@@ -79,14 +112,15 @@ void ValveMemory::add(const Arrival& arrival) {
     keep({row, arrival.sent_after, true});
 }
 
-void ValveMemory::add(Instant now, const wire::HistoryRow& action) {
-    keep({action, now - age_by_date(now, action), true});
+void ValveMemory::add(Instant now, const wire::HistoryRow& row) {
+    keep({row, now - age_by_date(now, row), true});
+    if (row.kind == wire::RowKind::valve_start) pass_on_at_[row.flow] = now;
 }
 
 void ValveMemory::add_rows(Instant now, const wire::Batch& batch, bool are_fresh) {
     for_each_row(batch, [&](const BatchRow& each) {
-        if (each.kind != wire::RowKind::fail_safe && (each.kind != wire::RowKind::arrival || !is_valve(each.flow)))
-            return;
+        using enum wire::RowKind;
+        if (each.kind == arrival ? !is_valve(each.flow) : each.kind != fail_safe && each.kind != valve_start) return;
         const wire::HistoryRow row = each.whole(batch);
         if (keep({row, are_fresh ? now - age_by_date(now, row) : now, are_fresh}) && are_fresh)
             pass_on_at_.try_emplace(row.flow, now + copy_settles);
@@ -94,10 +128,16 @@ void ValveMemory::add_rows(Instant now, const wire::Batch& batch, bool are_fresh
 }
 
 bool ValveMemory::keep(Kept kept) {
-    auto& [receipt, actions] = valves_[kept.row.flow];
+    auto& [receipt, start, actions] = valves_[kept.row.flow];
+    if (kept.row.kind == wire::RowKind::valve_start) {
+        if (start && !kept.is_timed && kept.row.at <= start->row.at) return false;
+        start = std::move(kept);
+        return true;
+    }
     if (kept.row.kind != wire::RowKind::fail_safe) {
         if (receipt && receipt->row.serial >= kept.row.serial) return false;
         const bool follows_pause = !receipt || kept.row.at > receipt->row.at + pause_in_receipts ||
+                                   (start && start->row.at > receipt->row.at) ||
                                    (!actions.empty() && actions.back().row.at > receipt->row.at);
         receipt = std::move(kept);
         return follows_pause;
@@ -120,6 +160,7 @@ void ValveMemory::add_to(wire::FailSafes& known, Instant now, const Valve& valve
         known.ages.push_back(age_of(now, kept));
     };
     if (valve.receipt) add_row(*valve.receipt);
+    if (valve.start) add_row(*valve.start);
     std::ranges::for_each(valve.actions, add_row);
 }
 
@@ -145,6 +186,7 @@ wire::FailSafes ValveMemory::recall(Instant now) const {
 }
 
 void ValveMemory::tick(Instant now) {
+    if (stamp_ != ports_.directory.stamp()) note_replacements(now);
     wire::FailSafes copied{.recalled = true};
     std::erase_if(pass_on_at_, [&](const auto& each) {
         if (now >= each.second) add_to(copied, now, valves_.at(each.first));
@@ -160,8 +202,10 @@ void ValveMemory::tick(Instant now) {
 void ValveMemory::save(LogPosition complete_to) {
     if (valves_.empty() || std::exchange(saved_to_, complete_to) == complete_to) return;
     ValvesNote note{complete_to};
+    for (const auto& [valve, device] : hardware_) note.hardware.push_back({valve, device});
     for (const Valve& valve : valves_ | std::views::values) {
         if (valve.receipt) note.rows.push_back(valve.receipt->row);
+        if (valve.start) note.rows.push_back(valve.start->row);
         if (!valve.actions.empty()) note.rows.push_back(valve.actions.back().row);
     }
     ports_.log.set_passing_note(valves_note, to_note(note));

@@ -8,8 +8,8 @@
 
 namespace punctual {
 
-/// Each valve's last receipt and last few fail-safe actions that this disk has, for clients that did not hear of them.
-/// A note has them as of one place in the log, and a start reads the log from there. See journal/valve-state.md.
+/// Each valve's last receipt, start and few fail-safe actions that this disk has, for clients that did not hear of
+/// them. A note has them as of one place in the log, and a start reads the log from there. See journal/valve-state.md.
 class ValveMemory {
 public:
     struct Ports {
@@ -23,7 +23,8 @@ public:
 
     /// This gateway has heard it and has told its clients, and it is on two disks. Readings are passed over.
     void add(const Arrival& arrival);
-    void add(Instant now, const wire::HistoryRow& action);
+    /// An action, or a start. Clients learn of a start only from here.
+    void add(Instant now, const wire::HistoryRow& row);
     /// A peer has just heard these.
     void add_copies(Instant now, const wire::Batch& batch) { add_rows(now, batch, true); }
     /// Repair has brought these.
@@ -47,6 +48,7 @@ private:
     };
     struct Valve {
         std::optional<Kept> receipt;
+        std::optional<Kept> start;
         std::vector<Kept> actions;  ///< The oldest first.
     };
 
@@ -54,14 +56,18 @@ private:
     [[nodiscard]] bool lists_valves() const;
     [[nodiscard]] Duration age_by_date(Instant now, const wire::HistoryRow& row) const;
     [[nodiscard]] Duration age_of(Instant now, const Kept& kept) const;
+    /// A valve that has been replaced has not obeyed its last command, as if it had restarted.
+    void note_replacements(Instant now);
     void add_rows(Instant now, const wire::Batch& batch, bool are_fresh);
-    /// Returns true for an action that is new here, and for a receipt that may have ended a fail-safe.
+    /// Returns true for an action or start that is new here, and for a receipt that may have ended a fail-safe.
     bool keep(Kept kept);
     void add_to(wire::FailSafes& known, Instant now, const Valve& valve) const;
     void save(LogPosition complete_to);
 
     Ports ports_;
     std::map<FlowId, Valve> valves_;
+    std::map<FlowId, std::uint64_t> hardware_;  ///< Which device each valve is, by the lists with `stamp_`.
+    wire::DirectoryStamp stamp_;
     std::map<FlowId, Instant> pass_on_at_;
     Instant save_at_;
     LogPosition saved_to_ = 0;

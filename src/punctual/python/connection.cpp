@@ -1,7 +1,6 @@
 #include "punctual/python/connection.hpp"
 
 #include "punctual/client/flow_choice.hpp"
-#include "punctual/client/position.hpp"
 #include "punctual/plant/words.hpp"
 #include "punctual/values/quality.hpp"
 
@@ -82,7 +81,7 @@ std::shared_future<CommandResult> Connection::send(FlowId flow, std::span<const 
 }
 
 void Connection::repeat_position(FlowId flow) {
-    if (const std::optional<CommandId> sent = client::repeat_position(plant, flow)) commands_.try_emplace(*sent);
+    if (const std::optional<CommandId> sent = positions_[flow].poll(plant, flow)) commands_.try_emplace(*sent);
 }
 
 std::optional<Duration> Connection::commands_overdue_after() const {

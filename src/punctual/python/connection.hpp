@@ -4,6 +4,7 @@
 #include <map>
 
 #include "punctual/client/complex_client.hpp"
+#include "punctual/client/position.hpp"
 #include "punctual/python/inbox.hpp"
 
 namespace punctual::python {
@@ -73,6 +74,7 @@ private:
     std::set<std::string> awaited_;
     std::set<FlowId> valves_;
     std::map<CommandId, std::promise<CommandResult>> commands_;
+    std::map<FlowId, client::PositionKeeper> positions_;
 };
 
 }  // namespace punctual::python

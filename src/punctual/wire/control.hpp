@@ -298,8 +298,19 @@ struct Custody {
 /// from its span of time. A `carried` row is a gateway's word for a command whose issuer may have left no row.
 /// A `fail_safe` row is a valve's own report of such an action: see fail_safe_rows.hpp.
 /// An `audit` row is an entry of the audit trail: see audit_rows.hpp.
+/// A `valve_start` row says that a valve had obeyed no command between its last start and `at`. It is for `FailSafes`.
 /// A gateway stores and serves the rows of a later release's kinds like any others.
-enum class RowKind : std::uint8_t { arrival, status, command, gateway, dropped, carried, fail_safe, audit };
+enum class RowKind : std::uint8_t {
+    arrival,
+    status,
+    command,
+    gateway,
+    dropped,
+    carried,
+    fail_safe,
+    audit,
+    valve_start
+};
 
 /// One line of a flow's history. Flow, kind and serial name it, and it never changes.
 struct HistoryRow {
@@ -325,7 +336,7 @@ struct HistoryRow {
 /// Valves' fail-safe actions, which are on two disks.
 struct FailSafes {
     std::vector<HistoryRow> rows;
-    /// The rows are valves' last receipts and last few actions, which the client may have missed. They answer a
+    /// The rows are valves' last receipts, starts and few actions, which the client may have missed. They answer a
     /// `Hello`, and come again after new lists, and after a time in which the client was sent no evidence.
     bool recalled = false;
     std::vector<Duration> ages;  ///< Of the recalled rows, in their order. Gateways of 0.4.0 give none.

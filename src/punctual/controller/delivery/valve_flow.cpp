@@ -172,6 +172,7 @@ bool ValveFlow::in_doubt(const Sent& next) const {
 
 void ValveFlow::on_recalled(const wire::HistoryRow& row, Instant happened) {
     if (row.kind == RowKind::fail_safe) return state_.on_recalled_action(around().now, row, happened);
+    if (row.kind == RowKind::valve_start) return state_.on_start(row.serial, happened);
     charge_.on_serial(row.serial + 1);
     state_.on_recalled_receipt(row, happened);
 }

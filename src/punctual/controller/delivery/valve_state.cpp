@@ -87,6 +87,12 @@ void ValveState::on_recalled_action(Instant now, const wire::HistoryRow& action,
     if (!may_be_forgotten && learn(now, {action, happened})) tell_at_ = now + all_recall_within;
 }
 
+void ValveState::on_start(Serial id, Instant at) {
+    if (id == start_ ? at >= started_ : at <= started_) return;
+    start_ = id;
+    started_ = at;
+}
+
 void ValveState::on_open() {
     if (action_ && (untold_.empty() || untold_.back().action.serial != action_->serial))
         untold_.push_back({*action_, Instant::min()});
@@ -111,7 +117,7 @@ void ValveState::describe(FlowStatus& status, Instant now, Duration deadline, Du
     if (!receipt_ || !obeyed_) return;
     if (action != nullptr || now >= *obeyed_ + watchdog) {
         status.watchdog_ran_out = std::min(now, *obeyed_ + watchdog);
-    } else {
+    } else if (*obeyed_ > started_) {
         status.last_confirmed = {receipt_->payload, *obeyed_};
     }
 }

@@ -9,8 +9,8 @@
 
 namespace punctual::control {
 
-/// Where one valve stands, by its last receipt, its last fail-safe action and its watchdog. Whatever a client shows of
-/// that comes from `describe`. See journal/valve-state.md.
+/// Where one valve stands, by its last receipt, start and fail-safe action, and its watchdog. Whatever a client shows
+/// of that comes from `describe`. See journal/valve-state.md.
 class ValveState {
 public:
     /// The receipt has come from the gateway that heard it, and was given no sooner than `obeyed`, by this clock.
@@ -21,6 +21,8 @@ public:
     void on_action(Instant now, const wire::HistoryRow& action, Instant happened);
     /// A gateway remembers this action, which `happened` no later than that.
     void on_recalled_action(Instant now, const wire::HistoryRow& action, Instant happened);
+    /// The valve had obeyed no command from that start until `at`, which may be too late.
+    void on_start(Serial id, Instant at);
     /// The application is told again of an action that still holds.
     void on_open();
     /// Another device has the flow, and has not obeyed the last command.
@@ -55,6 +57,8 @@ private:
     std::optional<wire::HistoryRow> action_;
     Instant action_heard_;
     Instant action_happened_;
+    std::optional<Serial> start_;
+    Instant started_ = Instant::min();
     std::optional<wire::HistoryRow> receipt_;
     std::optional<Instant> obeyed_;  ///< When the valve gave `receipt_`.
     bool is_recalled_ = false;       ///< `receipt_` has come only from gateways' memories.

@@ -29,6 +29,8 @@ FailSafeLog::FailSafeLog(Instant now, FlowId flow, BootCounter& flash, const Boo
       started_at_(now),
       // Valves that start together call at different times.
       call_at_(now + call_gap - call_gap / 2 * start.life / (1 << life_bits)) {
+    // A valve without a fence has never been commanded.
+    if (flash.read_fence(flow) > 0) untold_start_ = FailSafeId{low_bits(next_id_ - 1, fail_safe_id_bits)};
     if (note_.unreported()) entries_.push_back({.id = FailSafeId{next_id_++}, .at = now, .lost = note_.unreported()});
 }
 
@@ -63,8 +65,18 @@ void FailSafeLog::repeat_soon() {
     repeat_gap_ = {};
 }
 
+void FailSafeLog::repeat_later(Instant now) {
+    repeat_gap_ = std::clamp(2 * repeat_gap_, first_repeat_gap, longest_repeat_gap);
+    repeat_at_ = now + repeat_gap_;
+}
+
+Duration FailSafeLog::since_start(Instant now) const {
+    return started_at_ ? std::max<Duration>(now - *started_at_, 1ms) : 0us;
+}
+
 void FailSafeLog::on_command(Instant now) {
     started_at_.reset();
+    untold_start_.reset();
     // The first command after an outage shows that a report may now get through.
     if (std::exchange(awaits_command_, false) && repeat_at_ > now + first_repeat_gap) repeat_soon();
 }
@@ -76,8 +88,8 @@ void FailSafeLog::set_imminent(Instant now, bool is_imminent) {
 }
 
 void FailSafeLog::add(Instant now, Serial next_serial, const Payload& value) {
-    const Duration since_start = started_at_ ? std::max<Duration>(now - *started_at_, 1ms) : 0us;
-    entries_.push_back({FailSafeId{next_id_++}, now, next_serial, value, since_start});
+    entries_.push_back({FailSafeId{next_id_++}, now, next_serial, value, since_start(now)});
+    untold_start_.reset();
     if (entries_.size() > capacity + 1) {
         entries_[1] = {.id = entries_[1].id, .at = entries_[1].at, .lost = {{oldest_date()}}};
         entries_.erase(entries_.begin());
@@ -90,6 +102,7 @@ void FailSafeLog::add(Instant now, Serial next_serial, const Payload& value) {
 
 void FailSafeLog::on_answer(Instant now, const FailSafeAnswer& answer) {
     note_.on_date(now, answer.date);
+    if (untold_start_ && answer.last == FailSafeAnswer::digest_of(*untold_start_)) untold_start_.reset();
     // An answer to a call, to another start, or to a report that has been answered already, names none of these.
     const auto last = std::ranges::find(entries_, answer.last,
                                         [](const Entry& entry) { return FailSafeAnswer::digest_of(entry.id); });
@@ -102,18 +115,23 @@ void FailSafeLog::on_answer(Instant now, const FailSafeAnswer& answer) {
     update_note(now);
 }
 
-Instant FailSafeLog::due() const { return std::max(earliest_, entries_.empty() ? call_at_ : repeat_at_); }
+Instant FailSafeLog::due() const {
+    return std::max(earliest_, entries_.empty() && !untold_start_ ? call_at_ : repeat_at_);
+}
 
-void FailSafeLog::skip_call(Instant now) { call_at_ = now + call_gap; }
+void FailSafeLog::skip_call(Instant now) {
+    call_at_ = now + call_gap;
+    repeat_later(now);
+}
 
 FailSafeReport FailSafeLog::report(Instant now, bool is_crowded) {
     earliest_ = now + (is_crowded ? crowded_report_gap : report_gap);
     if (entries_.empty()) {
         skip_call(now);
-        return {.first = FailSafeId{next_id_ - 1}};
+        if (!untold_start_) return {.first = FailSafeId{next_id_ - 1}};
+        return {.first = *untold_start_, .since_start_ms = static_cast<std::uint64_t>(since_start(now) / 1ms)};
     }
-    repeat_gap_ = std::clamp(2 * repeat_gap_, first_repeat_gap, longest_repeat_gap);
-    repeat_at_ = now + repeat_gap_;
+    repeat_later(now);
 
     // A long report may find no slot on its way, so every other try is short.
     const std::size_t room = tries_short_ ? FailSafeReport::short_bytes : FailSafeReport::most_bytes;

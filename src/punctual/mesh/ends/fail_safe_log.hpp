@@ -10,7 +10,8 @@ namespace punctual::mesh {
 
 /// A valve's fail-safe actions that are not yet known to be on two disks. It says when to report them, which is again
 /// and again until a gateway answers. The actions are in memory, and an orderly stop leaves them to the next start. Of
-/// those that it has forgotten, in a loss of power or for lack of room, it reports the span of time.
+/// those that it has forgotten, in a loss of power or for lack of room, it reports the span of time. A restart ends the
+/// last command as an action does, so that is reported too, until a command or an action has made it old news.
 class FailSafeLog {
 public:
     /// When it is full, the oldest action is forgotten.
@@ -64,6 +65,8 @@ public:
 
 private:
     void repeat_soon();
+    void repeat_later(Instant now);
+    [[nodiscard]] Duration since_start(Instant now) const;
     [[nodiscard]] RoughDate oldest_date() const;
     void update_note(Instant now);
 
@@ -71,6 +74,7 @@ private:
     std::vector<Entry> entries_;
     std::uint64_t next_id_;
     std::optional<Instant> started_at_;  ///< Until the valve obeys its first command.
+    std::optional<FailSafeId> untold_start_;
     std::optional<Instant> imminent_since_;
     bool awaits_command_ = false;        ///< The valve has obeyed none since the last action.
     Instant earliest_ = Instant::min();  ///< Of the next report, whatever happens.

@@ -70,7 +70,10 @@ std::optional<FailSafeReport> FailSafeReport::from_bytes(ByteView bytes) {
 
 std::vector<FailSafeEvidence> FailSafeReport::unpack(FlowId flow, Instant sent_after, Instant now) const {
     using enum FailSafeEvidence::Kind;
-    if (actions.empty()) return {{.flow = flow, .id = first, .kind = call}};
+    if (actions.empty() && since_start_ms == 0) return {{.flow = flow, .id = first, .kind = call}};
+    // Halfway back to the start, the errors of receipts' times are least likely to put one on the wrong side.
+    if (actions.empty())
+        return {{.flow = flow, .id = first, .at = sent_after - from_whole_ms(since_start_ms) / 2, .kind = start}};
     const bool is_loss = lost_since != RoughDate{};
     std::vector<FailSafeEvidence> all;
     for (const auto& [age_ms, serials_since] : actions) {

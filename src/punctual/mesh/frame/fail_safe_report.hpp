@@ -7,7 +7,8 @@
 namespace punctual::mesh {
 
 /// Consecutive fail-safe actions of one valve, all with one value, as they travel in a proof's body.
-/// A loss travels alone, as an action with a `lost_since`. A report without actions is a call for the date.
+/// A loss travels alone, as an action with a `lost_since`. A report without actions is a call for the date, and
+/// with a `since_start_ms` it also tells of a start since which the valve has obeyed no command.
 struct FailSafeReport {
     /// A proof's first byte comes before the report.
     static constexpr std::size_t most_bytes = max_payload_bytes - 1;

@@ -1,5 +1,4 @@
 """Commanding a valve."""
-import math
 import time
 from contextlib import suppress
 
@@ -74,7 +73,7 @@ class Valve:
         With both, the valve's last confirmed command is repeated meanwhile, so that its watchdog does not fire.
         """
         give_up = time.monotonic() + timeout
-        repeat_at = 0.0 if promised and take_over else math.inf
+        repeats = promised and take_over
         while True:
             number = self._require_open()
             status = self._session.status(self._bare_name)
@@ -86,10 +85,9 @@ class Valve:
             take_over = take_over and not status.can_command
             if take_over:
                 self._session.take_over(number)
-            if status.in_charge and time.monotonic() >= repeat_at:
-                repeat_at = time.monotonic() + self._session.flow(self._bare_name)[1].period
+            if repeats:
                 self._session.repeat_position(number)
-            time.sleep(POLL_S)
+            time.sleep(POLL_S / 4 if repeats else POLL_S)
 
     def send(self, /, *values: float, **named: float) -> Command:
         """Sends each of the valve's values, in order or by name, and does not wait. The deadline counts from now.
