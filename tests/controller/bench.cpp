@@ -37,7 +37,8 @@ wire::ScanReply answer(const FakeGateway& gateway, const wire::ScanRequest& requ
             break;
         }
         Buffer bytes;
-        for (const HistoryRow& row : rows) put_row(bytes, {row.flow, row.kind, row.serial, times.to - row.at});
+        for (const HistoryRow& row : rows)
+            put_row(bytes, {row.flow, row.kind, row.serial, times.to - row.at, row.uncertainty});
         encode(reply.batches, wire::Batch{id, times, bytes});
         reply.covered.add(id);
     }

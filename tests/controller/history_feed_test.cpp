@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/bench.hpp"
+#include "punctual/controller/history/given_commands.hpp"
 #include "support/known_issue.hpp"
 
 namespace punctual::controller_test {
@@ -94,6 +95,39 @@ TEST_F(FeedTest, KnownIssueACopyThatComesMuchLaterIsGivenAgainIfTheFirstIsOutOfR
     store({1, 2}, 1, {1});
     run_for(10s);
     expect_known_issue(followed.size(), {.right = testing::Eq(1U), .at_worst = testing::Le(2U)});
+}
+
+TEST_F(FeedTest, ALateRowOfACommandIsNotGivenAfterARestartThoughItsIssuersIsOutOfReachByThen) {
+    gateways[0].batches[0] = {{valve, RowKind::command, 1, start + 1s}};
+    follow_anew();
+    run_for(15s);
+    ASSERT_THAT(followed, ElementsAre(1));
+    follow_anew();
+    run_for(1s);
+    gateways[0].running = false;
+    for (const std::size_t disk : {1, 2}) gateways[disk].batches[1] = {{valve, RowKind::carried, 1, start + 1s}};
+    run_for(15s);
+    EXPECT_THAT(followed, ElementsAre(1));
+}
+
+TEST_F(FeedTest, ACommandIsNotGivenAfterARestartIfAReceiptOfDoubtfulDateHasStoodInForIt) {
+    for (FakeGateway& gateway : gateways) gateway.batches[0] = {{valve, RowKind::arrival, 1, start + 1s, 50s}};
+    follow_anew();
+    run_for(15s);
+    ASSERT_THAT(followed, ElementsAre(1));
+    follow_anew();
+    run_for(10s);
+    for (FakeGateway& gateway : gateways) gateway.batches[1] = {{valve, RowKind::command, 1, start + 25s}};
+    run_for(20s);
+    EXPECT_THAT(followed, ElementsAre(1));
+}
+
+TEST(GivenCommands, ACommandIsNotGivenAgainForADistantRowOfItsGroup) {
+    using enum control::GivenCommands::Source;
+    control::GivenCommands given;
+    const HistoryRow command{valve, RowKind::command, 1};
+    EXPECT_TRUE(given.add(command, own_row));
+    EXPECT_FALSE(given.add(command, distant_row));
 }
 
 TEST_F(FeedTest, KnownIssueAFollowerNeverCorrectsAnUnknownOutcome) {

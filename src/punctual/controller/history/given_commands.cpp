@@ -13,7 +13,7 @@ constexpr std::size_t most_early = 1'000;
 bool GivenCommands::add(const HistoryRow& command, Source source) {
     auto& [serials, early] = valves_[command.flow];
     const bool is_stand_in = source == Source::stand_in;
-    if (is_stand_in && serials.contains(command.serial)) return false;
+    if (source != Source::own_row && serials.contains(command.serial)) return false;
     // Two controllers may have chosen one serial, so a stand-in answers for only one row, which has its value.
     if (const auto found = early.find(command.serial); found != early.end()) {
         Early& given = found->second;

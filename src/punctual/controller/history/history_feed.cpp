@@ -109,8 +109,11 @@ void HistoryFeed::take_in(Instant now, const wire::Batch& batch, UtcTime listed_
     for_each_row(batch, [&](const BatchRow& stored) {
         if (scan_.flows && !scan_.flows->contains(number(stored.flow))) return;
         HistoryRow row = stored.whole(batch);
-        if (resumed_.has_passed(batch.id, row.at)) return window_->add(std::move(row), RowWindow::Standing::given);
-        taken.rows.push_back(std::move(row));
+        if (!resumed_.has_passed(batch.id, row.at)) return taken.rows.push_back(std::move(row));
+        // The window may forget it before a late row of its group is judged.
+        if (row.kind == RowKind::command && window_->is_asked_for(row))
+            given_commands_.add(row, GivenCommands::Source::own_row);
+        window_->add(std::move(row), RowWindow::Standing::given);
     });
     if (taken.rows.empty()) return;
     const wire::TimeSpan times = times_of(taken.rows);
@@ -292,11 +295,13 @@ void HistoryFeed::give_commands_once(std::vector<HistoryRow>& rows) {
         return given != given_ahead_.end() && given->serials.contains(row.serial);
     });
     for (const HistoryRow& row : rows) {
-        if (row.kind != RowKind::command || row.at - RowWindow::reach <= until_) continue;
+        // A receipt that stands in for a command may leave its date in doubt.
+        const UtcTime latest = row.at + row.uncertainty;
+        if (row.kind != RowKind::command || latest - RowWindow::reach <= until_) continue;
         if (of_valve(row.flow) == given_ahead_.end()) given_ahead_.push_back({row.flow, row.at});
         HistoryCursor::CommandsAhead& given = *of_valve(row.flow);
         given.serials.add(row.serial);
-        given.last = std::max(given.last, row.at);
+        given.last = std::max(given.last, latest);
     }
     std::erase_if(given_ahead_, [this](const auto& given) { return given.last + RowWindow::look_back < until_; });
 }
