@@ -1,5 +1,4 @@
 #include "stories/story.hpp"
-#include "support/known_issue.hpp"
 #include "support/seed_gates.hpp"
 
 namespace punctual::disks_test {
@@ -219,7 +218,7 @@ TEST_F(AllDisks, ThatAreLostAsAValveRestartsDoNotLetItObeyAReplacedController) {
 }
 
 // The snapshots are from before the primary's term. The standby has never run, so it can't tell that they are old.
-TEST_F(AllDisks, KnownIssueThatAreRolledBackAsAValveRestartsLetItObeyAReplacedController) {
+TEST_F(AllDisks, ThatAreRolledBackAsAValveRestartsDoNotLetItObeyAReplacedController) {
     using Folder = swarm::FolderFault::Kind;
     two_gateways();
     const FlowId valve = flow(1, 0, command);
@@ -235,11 +234,9 @@ TEST_F(AllDisks, KnownIssueThatAreRolledBackAsAValveRestartsLetItObeyAReplacedCo
     begin(123s);
     swarm::Failures failures = run().finish().failures;
     ASSERT_GT(arrived(valve, 40s, 59s), 0.9);
-    ASSERT_GT(arrived(valve, 85s, 115s, swarm::Party::standby), 0);
-    const bool obeys_it = failures.kinds.erase("unfenced") > 0;
-    failures.kinds.erase("serial_reused");
+    EXPECT_GT(arrived(valve, 85s, 115s, swarm::Party::standby), 0.9);
+    EXPECT_EQ(arrived(valve, 61s, 115s), 0);
     EXPECT_EQ(failures.text(), "");
-    expect_known_issue(obeys_it, {.right = false, .at_worst = true});
 }
 
 }  // namespace

@@ -237,15 +237,17 @@ void Controller::Logic::handle(GatewayLink& from, const wire::LastReceipts& know
 }
 
 void Controller::Logic::handle(GatewayLink& from, const wire::Fences& heard) {
-    for (const auto& [flow, watchdog, age] : heard.watchdogs) {
-        if (control::ValveFlow* found = unless_replaced(flows.find_valve(flow), from, around.roster)) {
-            found->on_watchdog(around.now - age, watchdog);
-            flows.review(*found);
-        }
-    }
     for (const auto& [flow, next_serial] : heard.fences) {
         if (control::ValveFlow* found = unless_replaced(flows.find_valve(flow), from, around.roster)) {
             found->on_fence(next_serial);
+            flows.review(*found);
+        }
+    }
+    for (const auto& [flow, watchdog, age] : heard.watchdogs) {
+        if (control::ValveFlow* found = unless_replaced(flows.find_valve(flow), from, around.roster)) {
+            // A valve that is heard has no fence only if it has never been commanded.
+            found->on_fence(0);
+            found->on_watchdog(around.now - age, watchdog);
             flows.review(*found);
         }
     }

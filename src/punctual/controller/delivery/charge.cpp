@@ -64,6 +64,14 @@ void Charge::on_serial(Serial next_serial) {
     if (next_ && next_serial > *next_) lose();
 }
 
+void Charge::on_shown(Serial next_serial) {
+    if (!std::exchange(is_shown_, true) && term_of(next_serial) >= last_asked_) {
+        released_at_.reset();
+        if (next_) lose();
+    }
+    on_serial(next_serial);
+}
+
 void Charge::on_holder(std::uint64_t controller, Serial next_serial) {
     if (term_of(next_serial) >= last_holder_.first) last_holder_ = {term_of(next_serial), controller};
 }

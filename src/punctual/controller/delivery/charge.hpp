@@ -30,6 +30,11 @@ public:
 
     /// A checkpoint, a gateway or the valve shows that this serial was reached.
     void on_serial(Serial next_serial);
+    /// The valve itself has shown this serial, since the gateways started.
+    void on_shown(Serial next_serial);
+    /// Disks that have gone back may grant a term again, which a restarted valve can't tell from the first grant. So
+    /// nothing is sent under a term until the valve has shown what it has had.
+    [[nodiscard]] bool may_use_term() const { return is_shown_; }
     /// That controller has saved a checkpoint while in charge.
     void on_holder(std::uint64_t controller, Serial next_serial);
     /// Another controller says that it is in charge. Returns false if it is one that has been replaced.
@@ -112,6 +117,7 @@ private:
     std::optional<Stranded> stranded_;
     Instant vacant_since_ = long_ago;  ///< Never while another controller holds the valve.
     bool has_seen_holder_ = false;
+    bool is_shown_ = false;
     bool was_replaced_ = false;  ///< The valve's last holder took it from this one, which has wanted it since.
 };
 

@@ -132,6 +132,8 @@ bool ValveFlow::hand_over(Sent& sent) {
         if (now < expires && routes_.any_from(now, restarts)) return false;
         give_up(around().gateways.serve(now) ? DropReason::no_route : DropReason::no_gateway,
                 "no answering gateway has a way to the valve");
+    } else if (!charge_.may_use_term()) {
+        give_up(DropReason::no_route, "no answering gateway has heard the valve since it started");
     } else if (may_be_fenced()) {
         give_up(DropReason::no_gateway, "another controller may have taken over while its gateway was not heard");
     } else if (expires <= now) {
@@ -190,7 +192,7 @@ void ValveFlow::describe(FlowStatus& status) const {
 
 void ValveFlow::on_arrival(Address /*gateway*/, const Arrival& receipt) {
     heard(receipt.sent_after);
-    charge_.on_serial(receipt.serial + 1);
+    charge_.on_shown(receipt.serial + 1);
     state_.on_receipt({.serial = receipt.serial,
                        .at = around().time_of_day(receipt.sent_after),
                        .uncertainty = receipt.uncertainty,
@@ -222,7 +224,7 @@ void ValveFlow::set_unreadable(bool unreadable) {
 }
 
 void ValveFlow::on_proof(const Proof& proof) {
-    charge_.on_serial(proof.next_serial);
+    charge_.on_shown(proof.next_serial);
     heard(proof);
     if (const auto verdict = proof.path ? proof.path->verdict : proof.verdict)
         set_unreadable(verdict == commands_unreadable);
@@ -337,7 +339,8 @@ FlowStatus ValveFlow::status() const {
     Lookout lookout(around().now);
     status.vacant = around().last_receipt == never && charge_.may_ask(lookout, has_way());
     const auto route = routes_.best(around().now, around().gateways);
-    status.reachable = route && !may_be_fenced() && sent_.size() < max_unsettled && !awaits_opening();
+    status.reachable =
+        route && charge_.may_use_term() && !may_be_fenced() && sent_.size() < max_unsettled && !awaits_opening();
     if (route) status.least_delay = route->gateway->lag.measured(Direction::down) + route->path.hops * shortest_hop;
     if (charge_.held()) status.commands_per_second = commands_per_second();
     if (!rival().empty()) {
@@ -530,7 +533,7 @@ bool ValveFlow::awaits_opening() const {
 }
 
 void ValveFlow::review_openings(Lookout& lookout) {
-    const bool can_send = review_route() && !may_be_fenced();
+    const bool can_send = review_route() && charge_.may_use_term() && !may_be_fenced();
     const std::optional<Serial> next = charge_.next_serial();
     if (!next) return;
     lookout.passed(around().gateways.back_at() + shortest_listening);

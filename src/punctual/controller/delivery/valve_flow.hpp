@@ -35,7 +35,7 @@ public:
     void on_proof(const Proof& proof) override;
     void on_checkpoint(const wire::Checkpoint& checkpoint) override;
     void on_route(Address gateway, const wire::RouteDown& route) { routes_.on_route(around().now, gateway, route); }
-    void on_fence(Serial next_serial) { charge_.on_serial(next_serial); }
+    void on_fence(Serial next_serial) { charge_.on_shown(next_serial); }
     /// A gateway remembers this receipt, for a command of any controller, or this fail-safe action.
     void on_recalled(const wire::HistoryRow& row, Instant happened);
     void on_action(const wire::HistoryRow& action);
