@@ -108,8 +108,8 @@ TEST_F(ManyClients, ReadingsThatAreAllInAHurryStillShareWrites) {
     const LinkId observer = add(true);
     add(Clients::places - 1, true);
     deliver(400, 8ms);
-    EXPECT_LE(received[observer].longest_wait, 5ms);
-    EXPECT_LE(received[observer].writes.size(), 165);
+    EXPECT_LE(received[observer].longest_wait, 10ms);
+    EXPECT_LE(received[observer].writes.size(), 85);
 }
 
 TEST_F(ManyClients, NoOtherMessageOvertakesEvidence) {

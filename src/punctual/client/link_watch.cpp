@@ -1,5 +1,7 @@
 #include "punctual/client/link_watch.hpp"
 
+#include "punctual/host/entropy.hpp"
+
 namespace punctual::client {
 namespace {
 
@@ -8,7 +10,9 @@ constexpr Duration patience = 1s;
 }  // namespace
 
 LinkWatch::LinkWatch(net::Loop& loop, ControllerClient& plant, wire::LinkSweep::OnNode on_node)
-    : plant_(plant), sweep_(std::move(on_node)), timer_(loop, [this] { awaiting_ ? take({}) : ask(); }) {
+    : plant_(plant),
+      sweep_(std::move(on_node), host::random_value<std::uint16_t>()),
+      timer_(loop, [this] { awaiting_ ? take({}) : ask(); }) {
     timer_.set_after(0s);
 }
 

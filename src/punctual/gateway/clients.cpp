@@ -30,13 +30,20 @@ constexpr Duration watchdog_memory = 130s;
 constexpr std::ptrdiff_t unspaced_clients = 3;
 constexpr Duration spacing_step = 1ms;
 constexpr Duration most_spacing = 20ms;
-/// Readings that are about to expire make writes up to this many times as frequent.
-constexpr int most_haste = 4;
+/// Even for readings that are about to expire. Writes then take about a tenth of the loop, however many clients there
+/// are.
+constexpr Duration least_spacing_step = 150us;
 /// For the wire, the doubt between the clocks, and a client that is busy.
 constexpr Duration time_to_hand_over = 10ms;
 
-Duration spacing_among(std::ptrdiff_t clients) {
-    return std::clamp((clients - unspaced_clients) * spacing_step, 0us, most_spacing);
+struct Spacing {
+    Duration usual{};
+    Duration least{};
+};
+
+Spacing spacing_among(std::ptrdiff_t clients) {
+    const Duration usual = std::clamp((clients - unspaced_clients) * spacing_step, 0us, most_spacing);
+    return {usual, std::min(usual, clients * least_spacing_step)};
 }
 
 bool commands(const Clients::Client& client) { return client.hello && !client.hello->observer; }
@@ -250,21 +257,21 @@ void Clients::deliver(Instant now, const std::vector<Arrival>& arrivals, Instant
         missed_.push_back(held_);
     }
     // Observers never delay a controller, and nothing delays one that has a valve.
-    const Duration observers_spacing = spacing_among(std::ssize(clients_));
-    const Duration controllers_spacing = spacing_among(std::ranges::count_if(clients_, commands));
+    const Spacing observers_spacing = spacing_among(std::ssize(clients_));
+    const Spacing controllers_spacing = spacing_among(std::ranges::count_if(clients_, commands));
     for (Client& client : clients_) {
         client.lacks_valves |= !client.takes_evidence(now);
         if (!client.takes_evidence(now)) continue;
         const bool has_a_valve = client.claimed_at >= now - claim_memory;
-        const Duration spacing = !commands(client) ? observers_spacing : has_a_valve ? 0us : controllers_spacing;
-        if (spacing == 0us) {
+        const Spacing spacing = !commands(client) ? observers_spacing : has_a_valve ? Spacing{} : controllers_spacing;
+        if (spacing.usual == 0us) {
             outlet_.send(client.link, convert(client, held_));
             continue;
         }
         outlet_.hold(client.link, convert(client, held_));
-        client.release_at = std::min(
-            client.release_at, std::clamp(first_expiry - time_to_hand_over, client.released_at + spacing / most_haste,
-                                          client.released_at + spacing));
+        client.release_at =
+            std::min(client.release_at, std::clamp(first_expiry - time_to_hand_over, client.released_at + spacing.least,
+                                                   client.released_at + spacing.usual));
     }
     held_.proofs.clear();
     held_.routes.clear();

@@ -22,7 +22,9 @@ public:
     /// The rest between two pages, so that readings never wait behind more than one.
     static constexpr Duration page_gap = 2ms;
 
-    explicit LinkSweep(OnNode on_node) : on_node_(std::move(on_node)) {}
+    /// A sweep of a large plant costs its gateway milliseconds, so clients should differ in their `first_turn`.
+    explicit LinkSweep(OnNode on_node, std::uint16_t first_turn = 0)
+        : on_node_(std::move(on_node)), turn_(first_turn) {}
 
     /// Which of so many gateways to ask.
     [[nodiscard]] std::size_t gateway(std::size_t gateways) const { return turn_ % gateways; }
@@ -34,7 +36,7 @@ private:
     OnNode on_node_;
     std::map<std::uint16_t, std::vector<LinkDigests>> known_;
     std::uint16_t page_ = 0;
-    std::size_t turn_ = 0;
+    std::size_t turn_;
     std::size_t passed_over_ = 0;  ///< Gateways, in this sweep.
 };
 
