@@ -32,7 +32,6 @@ About half of the finds in the fixes were new bugs of those fixes. Lending idle 
 - Moving a stopped plant's folders by a copy spends every budget. After `--recover` with old stores, the audit trail showed a renewal twice.
 - After an upgrade, status history ends on `admitted` while no controller runs. Plain `punctual restart` does not find a gateway that runs from a copied folder.
 - An OPC UA subscription with a queue of one now gets every reading, and another subscriber lost readings meanwhile. At D = 20 ms, fewer writes moved their valve than in 0.4.0. Both were on a starved host.
-- `check_promises` on the pilot, seed 6807, had a valve's Modbus registers blank with an age of 380 ms. `ProcessImage::sample` gives another controller's last command with its own age, while `is_recent` goes by this server's older one, which may be the cause.
 
 ## Leads from reading
 

@@ -129,6 +129,28 @@ TEST_F(ValvePosition, TheLastConfirmedCommandEndsWithAReplacementOfTheValve) {
     EXPECT_TRUE(has_last_confirmed());
 }
 
+TEST_F(ValvePosition, AnotherControllersCommandIsRecentForAsLongAsItsOwnAgeSays) {
+    begin(10min);
+    sim::ControllerNode& other = simulation->add_controller({.name = "other"});
+    simulation->run_for(2s);
+    other.act([](ControlPort& port) {
+        port.open(valve);
+        port.take_over(valve);
+    });
+    const Controller& own = simulation->controller().controller();
+    int young_looks = 0;
+    for (int look = 0; look < 200; ++look) {
+        if (look < 100)
+            other.act([&](ControlPort& port) { port.send(valve, format_of(lists, valve).pack({30}), port.now()); });
+        simulation->run_for(period);
+        const Sample shown = image->sample(valve, own.now());
+        const bool is_young = shown.age && *shown.age <= 3 * period + deadline;
+        young_looks += is_young && shown.numbers == std::vector<double>{30} ? 1 : 0;
+        ASSERT_EQ(image->is_recent(valve, own.now()), is_young);
+    }
+    EXPECT_GT(young_looks, 0);
+}
+
 TEST_F(ValvePosition, KnownIssueSlowReceiptsMakeATightWatchdogSeemToHaveRunOut) {
     begin(3 * period + deadline, {{41s, 1s, event::SlowDisk{{0, 1, 2}, 400ms}}});
     int wrong_looks = 0;

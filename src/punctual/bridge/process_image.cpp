@@ -111,13 +111,13 @@ std::vector<double> ProcessImage::sound_numbers(FlowId flow, const Payload& payl
 
 bool ProcessImage::is_recent(FlowId flow, Instant now) const {
     if (format(flow) == nullptr) return false;
-    if (const FlowStatus valve = valve_status(flow); valve.fail_safe || valve.watchdog_ran_out)
-        return valve.fail_safe.has_value();
-    const Tag& tag = tags_[number(flow)];
+    const FlowStatus valve = valve_status(flow);
+    if (valve.fail_safe || valve.watchdog_ran_out) return valve.fail_safe.has_value();
+    const std::optional<Duration> age = sample(flow, now).age;
+    const Payload& shown = valve.last_confirmed ? valve.last_confirmed->payload : tags_[number(flow)].payload;
     const FlowSpec& spec = format(flow)->flow();
     // Two misses in a row leave the value in place.
-    return tag.sent_after && now - *tag.sent_after <= 3 * spec.period + spec.deadline &&
-           values_in(*format(flow), tag.payload).fault.empty();
+    return age && *age <= 3 * spec.period + spec.deadline && values_in(*format(flow), shown).fault.empty();
 }
 
 Sample ProcessImage::sample(FlowId flow, Instant now) const {
