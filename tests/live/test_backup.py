@@ -121,6 +121,16 @@ class Backups(SpreadTest):
         self.assertEqual((self.scratch / "copy/%DCbersicht.txt").read_text(), "a note")
         self.assertTrue((self.scratch / "copy/scenarios/calm.toml").exists())
 
+    def test_a_stopped_gateways_store_is_taken_if_its_folder_has_none(self) -> None:
+        self.finish(self.run_plant(), interrupt=True)
+        folder, moved = self.state / "gateways/GW-1", self.scratch / "moved"
+        (folder / "disk").rename(moved)
+        self.start("air", self.plant, "--folder", self.state / "air")
+        gateway = self.start("gateway", folder, "--disk", moved)
+        eventually((folder / "disk.note").exists)
+        self.finish(gateway, interrupt=True)
+        self.assertIn("3 of 3", self.punctual("backup", "saved"))
+
     def test_a_stopped_gateways_store_is_taken_from_where_it_last_ran(self) -> None:
         self.finish(self.run_plant(), interrupt=True)
         folder, moved = self.state / "gateways/GW-1", self.scratch / "moved"

@@ -27,7 +27,8 @@ namespace {
 /// A store that can't be read, or may be another plant's, counts as an empty one. Its gateway deals with that.
 wire::Lists stored_lists(const Path& folder) {
     try {
-        const DiskOwner owner({.folder = folder}, host::read_setup<GatewaySetup>(folder / gateway_setup_file));
+        const DiskOwner owner({.folder = folder, .disk = last_disk_of(folder)},
+                              host::read_setup<GatewaySetup>(folder / gateway_setup_file));
         owner.check();
         Directory lists = lists_in(read_contents(owner.disk()).notes);
         // A store has no note of the first version.
@@ -67,7 +68,7 @@ std::set<std::string> local_gateways(const StateFolder& state) {
     const Path file = state.root / client::addresses_file;
     if (!exists(file)) return names;
     for (const auto& [name, endpoint] : client::read_addresses(file).gateways) {
-        if (endpoint.host == net::loopback && exists(state.gateway(name) / disk_folder)) names.insert(name);
+        if (endpoint.host == net::loopback && exists(last_disk_of(state.gateway(name)))) names.insert(name);
     }
     return names;
 }

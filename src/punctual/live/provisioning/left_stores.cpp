@@ -12,6 +12,7 @@
 #include "punctual/live/gateway/restart.hpp"
 #include "punctual/live/gateway/restored_file.hpp"
 #include "punctual/live/gateway/unseen_backups.hpp"
+#include "punctual/live/provisioning/disk_owner.hpp"
 #include "punctual/live/provisioning/folder_mark.hpp"
 #include "punctual/net/machine_clock.hpp"
 
@@ -52,7 +53,7 @@ bool is_as_restored(const Path& folder) {
 void note_stores_left(const StateFolder& state, const std::set<std::string>& gateways) try {
     for (const std::string& gateway : gateways) {
         const Path folder = state.gateway(gateway);
-        if (exists(folder / disk_folder) && !may_have_left_store(state, gateway) && !gateway_runs(folder))
+        if (exists(last_disk_of(folder)) && !may_have_left_store(state, gateway) && !gateway_runs(folder))
             net::write_private_file(folder / left_file, boot_counter_in(folder));
     }
 } catch (const std::system_error& error) {
