@@ -31,11 +31,4 @@ At 5 ms each, the last of 60 readers should be back after about 300 ms. That was
 
 Tests: `Tls.LetsACommanderInAheadOfTheReadersThatCalledBeforeIt` and `Offloading.*`. No test times a restart with 60 readers.
 
-## Details that the manual leaves out
-
-A planned restart has these steps:
-
-1. The gateway closes its store and forks a deputy, which serves on with its peers' disks.
-2. The original process loads the new program, which opens the store. If the disk has just failed, the deputy serves until it works again.
-3. The deputy lets go of the radios, writes its state in the mesh to the file `place`, and ends.
-4. The new program takes that state and the radios. Peers and clients dial again, and clients get the readings that came meanwhile. Clients that only read are let in one at a time, 5 ms apart.
+The steps of a planned restart are in [restarts that overlap](restarts-that-overlap.md).

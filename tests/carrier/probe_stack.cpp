@@ -55,7 +55,7 @@ struct ProbeRoot final : Silent<RootCarrier> {
     void carry(Instant /*now*/, const Grant& /*grant*/) override {}
     [[nodiscard]] bool idle() const override { return true; }
     void report_ways_down(Instant /*now*/) override {}
-    [[nodiscard]] std::vector<std::uint8_t> save() const override { return {}; }
+    [[nodiscard]] std::vector<std::uint8_t> save(Instant /*since*/) const override { return {}; }
     bool resume(Instant /*now*/, ByteView /*saved*/) override { return false; }
 
     RootProbe& probe;

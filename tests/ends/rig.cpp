@@ -74,7 +74,7 @@ struct Rig::RootSide final : Side<RootCarrier> {
     void set_grant(const Grant& /*grant*/) override {}
     [[nodiscard]] bool idle() const override { return true; }
     void report_ways_down(Instant /*now*/) override {}
-    [[nodiscard]] std::vector<std::uint8_t> save() const override { return {}; }
+    [[nodiscard]] std::vector<std::uint8_t> save(Instant /*since*/) const override { return {}; }
     bool resume(Instant /*now*/, ByteView /*saved*/) override { return false; }
 };
 

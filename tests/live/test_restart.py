@@ -13,6 +13,15 @@ from live_plant import GATEWAYS, ServingTest, children_of, eventually, rows, sta
 from program import SOURCE
 
 
+def tcp_links(process: int) -> int:
+    try:
+        sockets = {os.readlink(file) for file in Path(f"/proc/{process}/fd").iterdir()}
+    except OSError:
+        return 0
+    table = map(str.split, Path("/proc/net/tcp").read_text().splitlines()[1:])
+    return sum(row[3] == "01" and f"socket:[{row[9]}]" in sockets for row in table)
+
+
 class UnderRun(ServingTest):
     @reserves_cores(4)
     def test_the_pilot_keeps_its_loops(self) -> None:
@@ -78,7 +87,7 @@ class ByItself(ServingTest):
         self.program = self.scratch / "punctual"
         self.folder = self.state / "gateways/GW-1"
         shutil.copy(os.environ["PUNCTUAL"], self.program)
-        self.start("run", self.plant, "--state", self.state, "--without", "GW-1")
+        self.running = self.start("run", self.plant, "--state", self.state, "--without", "GW-1")
         eventually((self.state / "air/air.sock").exists)
         self.gateway = self.start_gateway()
 
@@ -131,6 +140,18 @@ class ByItself(ServingTest):
         time.sleep(2)
         self.assertEqual(self.changes_of_state(controller), set())
         self.assert_kept(seen)
+
+    def test_the_new_program_has_its_links_before_its_deputy_gives_any_up(self) -> None:
+        self.start_controller()
+        deputy, pipe = self.restart_half_way()
+        # The new program waits a while for this peer's answer.
+        peer = children_of(self.running)["GW-3"]
+        os.kill(peer, signal.SIGSTOP)
+        self.addCleanup(os.kill, peer, signal.SIGCONT)
+        pipe.write_text("\n")
+        # Those to the air, the peers and the controller.
+        eventually(lambda: tcp_links(self.gateway.pid) >= 4)
+        self.assertGreaterEqual(tcp_links(deputy), 4)
 
     def test_it_starts_afresh_if_its_deputy_hangs(self) -> None:
         deputy, pipe = self.restart_half_way()

@@ -13,6 +13,11 @@ namespace {
 constexpr Duration place_life = 3s;
 constexpr Duration most_clock_disagreement = 10ms;
 
+std::optional<SavedPlace> read_place(ByteView place) {
+    const std::optional<ByteView> contents = from_note<ByteView>(place);
+    return contents ? tagged::decode<SavedPlace>(*contents) : std::nullopt;
+}
+
 }  // namespace
 
 /// Each side needs the other when it is made, so both are given this, which passes their calls on.
@@ -31,6 +36,10 @@ public:
     /// Sends off what the mesh has just handed over, if it is not to wait for more.
     void after_root(Instant now) {
         if (wired.next_wakeup() <= now) wired.on_wakeup(now);
+    }
+
+    void look_for_company(Instant now) {
+        if (former_company && !back_at && wired.company(now).carries_as(*former_company)) back_at = now;
     }
 
     void on_arrival(Instant now, const Arrival& arrival) override { wired.on_arrival(now, arrival); }
@@ -78,6 +87,8 @@ public:
     std::uint64_t boot_count_before;
     /// While the wired side is being made it already calls the mesh, and can't yet be called back.
     bool has_wires = false;
+    std::optional<Company> former_company;  ///< Of the start that it has resumed.
+    std::optional<Instant> back_at;
     Root root;
     WiredSide wired;
 };
@@ -113,6 +124,7 @@ void Gateway::on_link_up(Instant now, LinkId link, const Peer& peer) { logic_->w
 
 void Gateway::on_link_message(Instant now, LinkId link, ByteView message) {
     logic_->wired.on_link_message(now, link, message);
+    logic_->look_for_company(now);
 }
 
 void Gateway::on_link_down(Instant now, LinkId link) { logic_->wired.on_link_down(now, link); }
@@ -130,7 +142,10 @@ void Gateway::on_wakeup(Instant now) {
 
 Instant Gateway::next_wakeup() const { return std::min(logic_->root.next_wakeup(), logic_->wired.next_wakeup()); }
 
-void Gateway::on_radio_link(Instant now, bool up) { logic_->wired.on_radio_link(now, up); }
+void Gateway::on_radio_link(Instant now, bool up) {
+    logic_->wired.on_radio_link(now, up);
+    logic_->look_for_company(now);
+}
 
 void Gateway::revoke(Instant now, const std::vector<std::string>& names) { logic_->wired.revoke(now, names); }
 
@@ -165,20 +180,22 @@ bool Gateway::radios_idle() const { return logic_->root.idle(); }
 
 bool Gateway::drained() const { return logic_->wired.drained(); }
 
-Buffer Gateway::leave(Instant now) const {
+Buffer Gateway::leave(Instant now, Instant since) const {
     return to_note(tagged::encoded(SavedPlace{.boot_count = logic_->boot_counter.read(),
                                               .left_at = now,
                                               .left_at_utc = logic_->wall_clock.utc(now),
                                               .plant_time = logic_->wired.plant_time(),
                                               .on_air = logic_->wired.on_air(),
                                               .serving = counters().serving,
-                                              .mesh = logic_->root.place()}));
+                                              .mesh = logic_->root.place(since),
+                                              .company = logic_->wired.company(now)}));
 }
 
-Gateway::Resumption Gateway::resume(Instant now, ByteView place, bool takes_over) {
-    const std::optional<ByteView> contents = from_note<ByteView>(place);
-    const std::optional<SavedPlace> saved = contents ? tagged::decode<SavedPlace>(*contents) : std::nullopt;
-    if (!saved) return {.obstacle = "what it left is damaged, or of another release"};
+Gateway::Resumption Gateway::resume(Instant now, ByteView place, bool takes_over, ByteView earlier_place) {
+    const std::optional<SavedPlace> saved = read_place(place);
+    const std::optional<SavedPlace> earlier = read_place(earlier_place);
+    if (!saved || (!earlier && !earlier_place.empty()))
+        return {.obstacle = "what it left is damaged, or of another release"};
     if (saved->boot_count != logic_->boot_count_before) return {.obstacle = "another start has come between"};
     if (!saved->on_air) return {.obstacle = "no other gateway had confirmed its boot counter"};
     const Duration away = now - saved->left_at;
@@ -187,9 +204,17 @@ Gateway::Resumption Gateway::resume(Instant now, ByteView place, bool takes_over
     }
     if (away > place_life) return {.obstacle = "it was away for too long"};
     if (!logic_->root.resume(now, saved->mesh)) return {.obstacle = "what it left is of another release"};
+    if (earlier) logic_->root.resume(now, earlier->mesh);
     logic_->wired.resume(now, saved->serving, saved->plant_time);
     if (takes_over) logic_->wired.take_over();
-    return {.away = away};
+    logic_->former_company = saved->company;
+    return {.left_at = saved->left_at};
+}
+
+std::optional<Instant> Gateway::back_at() const { return logic_->back_at; }
+
+bool Gateway::has_recovered(Instant now) const {
+    return !logic_->former_company || logic_->wired.company(now).has_all_of(*logic_->former_company);
 }
 
 const GatewayCounters& Gateway::counters() const { return logic_->wired.counters(); }

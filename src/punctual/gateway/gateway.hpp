@@ -77,16 +77,21 @@ public:
     [[nodiscard]] bool radios_idle() const;
     /// Whether all that it has heard has gone to the clients.
     [[nodiscard]] bool drained() const;
-    /// Its place in the mesh, for `resume`. Its radios must be gone for good.
-    [[nodiscard]] Buffer leave(Instant now) const;
+    /// Its place in the mesh, for `resume`. It must have lost its radios for good by the time that the next start uses
+    /// them. A place that leaves out what it had learnt before `since` is small, and needs one that was left then.
+    [[nodiscard]] Buffer leave(Instant now, Instant since = Instant::min()) const;
 
     struct Resumption {
-        Duration away{};
+        Instant left_at;
         std::string obstacle;  ///< Unless this is empty, the place was of no use, and it starts as after a crash.
     };
     /// Takes the place that the last start left, so that devices notice nothing. Call it before any event.
     /// `takes_over` is whether that start has itself started this one. A snapshot can hold a place too.
-    Resumption resume(Instant now, ByteView place, bool takes_over);
+    Resumption resume(Instant now, ByteView place, bool takes_over, ByteView earlier_place = {});
+    /// When readings and commands first passed again after `resume`.
+    [[nodiscard]] std::optional<Instant> back_at() const;
+    /// Whether it has every peer and controller that the last start had, so that another gateway can be spared.
+    [[nodiscard]] bool has_recovered(Instant now) const;
 
     [[nodiscard]] const GatewayCounters& counters() const;
     /// What it answers a client that asks this.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "punctual/gateway/company.hpp"
 #include "punctual/gateway/plant_clock.hpp"
 #include "punctual/mesh/root.hpp"
 #include "punctual/wire/core_fields.hpp"
@@ -15,10 +16,11 @@ struct SavedPlace {
     bool on_air = false;
     bool serving = false;
     MeshPlace mesh;
+    Company company;
 
     static auto fields(auto& self) {
         return std::tie(self.boot_count, self.left_at, self.left_at_utc, self.plant_time, self.on_air, self.serving,
-                        self.mesh);
+                        self.mesh, self.company);
     }
 };
 

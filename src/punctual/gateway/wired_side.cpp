@@ -441,6 +441,16 @@ bool WiredSide::on_air() const { return parts_->boots.on_air(); }
 
 PlantClock::Reckoning WiredSide::plant_time() const { return parts_->clock.reckoning(); }
 
+Company WiredSide::company(Instant now) const {
+    const std::vector<Ring::Member>& peers = parts_->ring.others();
+    return {.has_radios = parts_->radios_lost_at == never,
+            .can_store = why_not_ready(now, parts_->log, parts_->ring).empty(),
+            .caught_up = parts_->stores.caught_up(),
+            .peers = static_cast<std::uint64_t>(
+                std::ranges::count_if(peers, [](const Ring::Member& peer) { return peer.link.has_value(); })),
+            .controllers = parts_->clients.controllers(now).size()};
+}
+
 void WiredSide::take_over() { parts_->stores.take_over(); }
 
 void WiredSide::resume(Instant now, bool serving, PlantClock::Reckoning plant_time) {

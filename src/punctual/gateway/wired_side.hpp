@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "punctual/gateway/company.hpp"
 #include "punctual/gateway/config.hpp"
 #include "punctual/gateway/counters.hpp"
 #include "punctual/gateway/plant_clock.hpp"
@@ -92,6 +93,7 @@ public:
     /// Whether its boot count has been confirmed.
     [[nodiscard]] bool on_air() const;
     [[nodiscard]] PlantClock::Reckoning plant_time() const;
+    [[nodiscard]] Company company(Instant now) const;
     /// The last start has only just stopped, so its peers and clients are about to come back.
     void resume(Instant now, bool serving, PlantClock::Reckoning plant_time);
     /// The last start has itself started this one, so the disk can't have been put back in between.

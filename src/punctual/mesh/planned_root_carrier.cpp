@@ -13,6 +13,9 @@ namespace {
 /// The first byte of what goes to a peer.
 enum class Addressee : std::uint8_t { joining, coordinator };
 
+/// A gateway that has resumed links with all its peers at once, and then tells them its serials once and not for each.
+constexpr Duration time_to_relink = 500ms;
+
 struct SavedPlace {
     /// A place under another air format has a plan that no device can run, and that a gateway would wait on for good.
     static std::string format() { return fmt::format("planned mesh 1, air {}", air_version); }
@@ -77,22 +80,28 @@ public:
     void hand_over(Instant now) override { coordinator_.hand_over(now); }
     [[nodiscard]] bool has_handed_over(Instant now) const override { return coordinator_.has_handed_over(now); }
     void begin_parting(Instant now) override { coordinator_.begin_parting(now); }
-    [[nodiscard]] Buffer save() const override {
-        return tagged::encoded(
-            SavedPlace{.joining = joining().save(), .data_plane = data().save(), .coordinator = coordinator_.save()});
+    [[nodiscard]] Buffer save(Instant since) const override {
+        return tagged::encoded(SavedPlace{
+            .joining = joining().save(), .data_plane = data().save(), .coordinator = coordinator_.save(since)});
     }
     bool resume(Instant now, ByteView saved) override {
         const std::optional<SavedPlace> place = tagged::decode<SavedPlace>(saved);
-        if (!place || place->name != SavedPlace::format() || !joining().resume(now, place->joining)) return false;
-        data().resume(now, place->data_plane);
+        if (!place || place->name != SavedPlace::format()) return false;
+        // An earlier place only adds to its knowledge.
+        if (!joining().time()) {
+            if (!joining().resume(now, place->joining)) return false;
+            data().resume(now, place->data_plane);
+        }
         coordinator_.resume(now, place->coordinator);
+        relinked_at_ = now + time_to_relink;
         return true;
     }
 
     void on_peer_link(Instant now, Address gateway, bool up) override {
         joining().on_peer_link(now, gateway, up);
         coordinator_.on_peer_link(now, gateway, up);
-        if (up && data().active() != nullptr) host_.share_serials();
+        owes_serials_ |= up && data().active() != nullptr;
+        share_serials(now);
     }
     void on_peer(Instant now, Address gateway, ByteView bytes) override {
         if (bytes.empty()) return;
@@ -113,6 +122,7 @@ public:
     }
     void on_wakeup(Instant now) override {
         for (const Grant& grant : std::exchange(grants_, {})) coordinator_.send_grant(now, grant);
+        share_serials(now);
         coordinator_.run(now);
         run_parts(now);
     }
@@ -125,6 +135,9 @@ private:
         Buffer message(1 + bytes.size(), number(addressee));
         std::ranges::copy(bytes, message.begin() + 1);
         host_.send_to_peer(gateway, message);
+    }
+    void share_serials(Instant now) {
+        if (now >= relinked_at_ && std::exchange(owes_serials_, false)) host_.share_serials();
     }
     /// A controller may still hold the ways of this gateway's last start, and send commands along them.
     void disown_ways_down(Instant now) {
@@ -140,6 +153,8 @@ private:
 
     Instant started_at_;
     Instant disown_at_ = started_at_;
+    Instant relinked_at_ = Instant::min();
+    bool owes_serials_ = false;
     Address self_;
     RootCarrierHost& host_;
     Coordinator coordinator_;

@@ -112,7 +112,9 @@ public:
     void hand_over(Instant now);
     /// Also true if no standby plan can start.
     [[nodiscard]] bool has_handed_over(Instant now) const;
-    [[nodiscard]] MeshPlace place() const;
+    /// It may leave out what it had learnt before `since`. `resume` must then be called again, with a place from that
+    /// time.
+    [[nodiscard]] MeshPlace place(Instant since = Instant::min()) const;
     /// Takes the place of the last start, which must have let go of the radios. Call it before any event.
     /// False if another carrier or release has left it, and then nothing has changed.
     bool resume(Instant now, const MeshPlace& place);

@@ -95,8 +95,8 @@ public:
     virtual void report_ways_down(Instant now) = 0;
 
     /// What the next start needs in order to carry on as if this one had never stopped. Leave out every counter: those
-    /// go on from `Blocks`, as after any start.
-    [[nodiscard]] virtual std::vector<std::uint8_t> save() const = 0;
+    /// go on from `Blocks`, as after any start. `since` is as in `Root::place`.
+    [[nodiscard]] virtual std::vector<std::uint8_t> save(Instant since) const = 0;
     /// Comes before any event, within seconds of `save` and on the same clock. The bytes may be those of another
     /// release, so begin them with a name and version. False if they are of no use: nothing has changed.
     virtual bool resume(Instant now, ByteView saved) = 0;

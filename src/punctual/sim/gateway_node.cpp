@@ -38,7 +38,8 @@ void GatewayNode::start() {
     disk_.attach(*gateway_);
     processor_.attach(*gateway_);
     port_.open(*gateway_);
-    if (!place_.empty() && gateway_->resume(now(), place_, true).obstacle.empty()) world().network.dial_soon();
+    if (!place_.empty() && gateway_->resume(now(), place_, true, earlier_place_).obstacle.empty())
+        world().network.dial_soon();
 }
 
 void GatewayNode::back_up() {
@@ -64,7 +65,10 @@ void GatewayNode::replace_machine() {
 void GatewayNode::begin_planned_stop() {
     if (!running()) return;
     leaves_at_ = agenda().now() + stopping_time;
-    call([this](Instant now) { gateway_->close_disk(now); });
+    call([this](Instant now) {
+        gateway_->close_disk(now);
+        parting_ = {now, gateway_->leave(now)};
+    });
     agenda().at(leaves_at_ - parting_time, [this, planned = leaves_at_] {
         if (leaves_at_ == planned && !paused()) Station::stop();
     });
@@ -73,7 +77,10 @@ void GatewayNode::begin_planned_stop() {
 void GatewayNode::stop() {
     Station::stop();
     const bool planned = agenda().now() >= std::exchange(leaves_at_, end_of_time) && !paused();
-    if (planned) place_ = gateway_->leave(now());
+    if (planned) {
+        place_ = gateway_->leave(now(), parting_.first);
+        earlier_place_ = std::move(parting_.second);
+    }
     port_.shut(planned);
     disk_.lose_power();
     processor_.lose_power();

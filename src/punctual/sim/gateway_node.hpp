@@ -59,6 +59,8 @@ private:
     Duration time_of_day_error_{};
     TrueTime leaves_at_ = end_of_time;
     Buffer place_;  ///< What the last planned stop left. Like a file, it stays.
+    Buffer earlier_place_;
+    std::pair<Instant, Buffer> parting_;  ///< When the last planned stop began, and its place then.
     std::optional<Gateway> gateway_;
 };
 

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <fstream>
 
 #include "punctual/core/lineage.hpp"
 #include "punctual/host/entropy.hpp"
@@ -23,55 +22,8 @@ namespace fs = std::filesystem;
 
 /// How far the store had come, so that one which is put back from a backup is found out.
 constexpr std::string_view store_mark_file = "store.mark";
-constexpr std::string_view place_file = "place";
-/// More than the place of a gateway with thousands of devices takes.
-constexpr std::size_t place_bytes = 1 << 20;
-/// The longest that it waits for its commands to go, and then for its readings to reach two disks.
-constexpr Duration parting_time = 20ms;
 /// A job always ends, and the gateway serves meanwhile.
 constexpr Duration job_patience = std::chrono::years{100};
-/// The peers that did not dial it in its last run, a name a line. A hint: without it, it waits a second for their call.
-constexpr std::string_view dialled_file = "dialled";
-
-void keep_dialled(const fs::path& file, const std::vector<std::string>& names) {
-    if (names.empty()) return;
-    try {
-        net::write_private_file(file, fmt::format("{}\n", fmt::join(names, "\n")), net::Sync::no);
-    } catch (const std::system_error&) {
-        return;
-    }
-}
-
-std::set<std::string> take_dialled(const fs::path& file) {
-    std::set<std::string> names;
-    std::ifstream lines(file);
-    for (std::string name; std::getline(lines, name);) names.insert(name);
-    std::error_code ignored;
-    fs::remove(file, ignored);
-    return names;
-}
-
-/// A restart goes on without one that it can't read, since its deputy has ended. Any other start can be tried again.
-std::optional<Buffer> read_place(const fs::path& file, bool takes_over) {
-    try {
-        if (!exists(file)) return std::nullopt;
-        const std::string text = net::read_file(file);
-        return Buffer(text.begin(), text.end());
-    } catch (const std::system_error&) {
-        if (!takes_over) throw;
-        return std::nullopt;
-    }
-}
-
-/// It is of no use after a power cut, so it needs no sync.
-void keep_place(const fs::path& file, const Buffer& place) {
-    try {
-        net::ReservedFile(file).write(std::string(place.begin(), place.end()));
-    } catch (const std::system_error&) {
-        return;  // The next start joins afresh.
-    }
-}
-
 std::optional<RestoredFile> read_restored(const fs::path& folder) try {
     return host::read_setup<RestoredFile>(folder / RestoredFile::name);
 } catch (const std::runtime_error&) {
@@ -141,29 +93,32 @@ void GatewayNode::open_metrics() {
     links_due_.set_after(0s);
 }
 
-Gateway::Resumption GatewayNode::begin(bool takes_over) {
-    Gateway::Resumption resumption{.obstacle = "it had not stopped in good order"};
-    if (const auto left = read_place(folder_ / place_file, takes_over))
-        resumption = gateway_.resume(waker_.clock().now(), *left, takes_over);
+void GatewayNode::open_doors(const std::set<std::string>& dialled) {
     open_metrics();
-    const net::ReservedFile place(folder_ / place_file);
-    place.clear();
-    place.reserve(place_bytes);
-    read_revocations();
-    record_unseen_backups();
-    peers_.start(take_dialled(folder_ / dialled_file));
+    if (!listener_) {
+        listener_ = net::listen_tls(
+            waker_.loop(), credential_, endpoint_, [this](std::unique_ptr<net::Link> link) { admit(std::move(link)); },
+            [this](const std::string& address, const std::string& why) {
+                record(wire::AuditEvent::refusal, "unknown", fmt::format("a call from {}: {}", address, why));
+            });
+    }
+    peers_.start(dialled);
     peers_.follow(gateway_.directory());
-    listener_ = net::listen_tls(
-        waker_.loop(), credential_, endpoint_, [this](std::unique_ptr<net::Link> link) { admit(std::move(link)); },
-        [this](const std::string& address, const std::string& why) {
-            record_refusal("unknown", fmt::format("a call from {}: {}", address, why));
-        });
+}
+
+void GatewayNode::enter(std::function<void(Instant)> event) {
+    early_events_ ? early_events_->push_back(std::move(event)) : waker_.enter(event);
+}
+
+void GatewayNode::let_events_in() {
+    if (const auto events = std::exchange(early_events_, std::nullopt)) {
+        for (const auto& event : *events) waker_.enter(event);
+    }
     waker_.settle();
-    return resumption;
 }
 
 void GatewayNode::suffer(const Faults& faults) {
-    clock_step_ = faults.clock_step;
+    faults_ = faults;
     store_.set_sync_delay(faults.sync);
     wire_.hold([faults](const Peer& peer) {
         return peer.gateway ? std::ranges::count(faults.cut_off_gateways, *peer.gateway) > 0 : faults.cut_off_clients;
@@ -203,6 +158,7 @@ bool GatewayNode::put_away(Duration patience) {
     const auto closed = [this] { return closing_.wait_for(0s) == std::future_status::ready; };
     // A disk that hangs can hold it here for good, and it serves meanwhile.
     putting_away_ = true;
+    let_events_in();
     const net::Ticker watch(loop, 1s, [this] {
         boot_counter_.renew();
         follow_folder();
@@ -222,35 +178,6 @@ bool GatewayNode::put_away(Duration patience) {
         server.reset();
     });
     return loop.run_until(closed, patience);
-}
-
-void GatewayNode::serve_as_deputy() {
-    const net::Ticker watch(waker_.loop(), 1s, [this] {
-        follow_folder();
-        try {
-            open_metrics();
-        } catch (const std::runtime_error&) {
-            return;  // Another program has taken the port. The loops matter more.
-        }
-    });
-    waker_.loop().run();
-}
-
-void GatewayNode::leave() {
-    net::Loop& loop = waker_.loop();
-    loop.run_until([this] { return gateway_.radios_idle(); }, parting_time);
-    radios_.let_go();
-    const Buffer place = gateway_.leave(waker_.clock().now());
-    loop.run_until([this] { return gateway_.drained(); }, parting_time);
-    // Only the peers can keep the next start from counts that are on no disk, and they are told at a beat.
-    if (boot_counter_.is_unstored()) loop.run_until([] { return false; }, 2 * beat_period);
-    loop.poll();
-    keep_dialled(folder_ / dialled_file, wire_.dialled_out_of_turn());
-    keep_place(folder_ / place_file, place);
-}
-
-bool GatewayNode::at_work() const {
-    return figures_.has_radios && figures_.counters.serving && figures_.counters.working_peers > 0;
 }
 
 void GatewayNode::count(Tally& tally) {
@@ -332,7 +259,7 @@ void GatewayNode::read_revocations() {
 void GatewayNode::finish_restore() {
     if (!restored_ || gateway_.revoked().folder != wire::Folder::own) return;
     const RestoredFile restored = *std::exchange(restored_, std::nullopt);
-    waker_.enter([&](Instant now) { gateway_.record(now, wire::AuditEvent::restore, restored.who, restored.detail); });
+    record(wire::AuditEvent::restore, restored.who, restored.detail);
     // It must not vouch for a later copy of this folder.
     std::error_code stays;
     fs::remove(folder_ / RestoredFile::name, stays);
@@ -342,7 +269,7 @@ void GatewayNode::record_unseen_backups() {
     for (const UnseenBackups::Backup& backup : UnseenBackups::in(folder_).backups) {
         const std::string detail =
             fmt::format("the store of {}, at {} while it was off", name_, to_the_second(backup.at));
-        waker_.enter([&](Instant now) { gateway_.record(now, wire::AuditEvent::backup, backup.who, detail); });
+        record(wire::AuditEvent::backup, backup.who, detail);
     }
     std::error_code stays;
     fs::remove(folder_ / UnseenBackups::name, stays);
@@ -390,7 +317,9 @@ void GatewayNode::report_disk() {
     }
 }
 
-UtcTime GatewayNode::utc(Instant now) const { return net::utc_now() + (now - waker_.clock().now()) + clock_step_; }
+UtcTime GatewayNode::utc(Instant now) const {
+    return net::utc_now() + (now - waker_.clock().now()) + faults_.clock_step;
+}
 
 void GatewayNode::on_drop(FlowId flow, DropReason reason) {
     ++figures_.drops[number(reason)];
@@ -398,22 +327,22 @@ void GatewayNode::on_drop(FlowId flow, DropReason reason) {
 }
 
 void GatewayNode::post(SqliteStore::Answer answer) {
-    waker_.loop().post(
-        [this, answer = std::move(answer)] { waker_.enter([&](Instant now) { answer(now, gateway_); }); });
+    waker_.loop().post([this, answer = std::move(answer)]() mutable {
+        enter([this, answer = std::move(answer)](Instant now) { answer(now, gateway_); });
+    });
 }
 
 void GatewayNode::admit(std::unique_ptr<net::Link> link) {
     const net::Identity peer = link->peer().value();
     if (peer.rights == net::Rights::authority && peer.name.starts_with(backup_role)) {
-        const std::string detail = fmt::format("the store of {}", name_);
-        waker_.enter([&](Instant now) { gateway_.record(now, wire::AuditEvent::backup, peer.name, detail); });
+        record(wire::AuditEvent::backup, peer.name, fmt::format("the store of {}", name_));
         return backups_.accept(std::move(link));
     }
     if (peer.rights == net::Rights::air || peer.rights == net::Rights::device_host)
-        return record_refusal(peer.name, "turned away: its certificate is for the air");
+        return record(wire::AuditEvent::refusal, peer.name, "turned away: its certificate is for the air");
     if (peer.rights != net::Rights::gateway || may_be_a_gateway(gateway_.directory(), peer.address, peer.returns))
         return wire_.accept(std::move(link));
-    record_refusal(peer.name, "turned away: this gateway has been removed");
+    record(wire::AuditEvent::refusal, peer.name, "turned away: this gateway has been removed");
     if (turned_away_.insert(peer.name).second) {
         say(
             fmt::format("it turns {} away, which its lists have as removed. If that has been put back since, copy its "
@@ -423,8 +352,8 @@ void GatewayNode::admit(std::unique_ptr<net::Link> link) {
     }
 }
 
-void GatewayNode::record_refusal(const std::string& who, const std::string& detail) {
-    waker_.enter([&](Instant now) { gateway_.record(now, wire::AuditEvent::refusal, who, detail); });
+void GatewayNode::record(wire::AuditEvent event, const std::string& who, const std::string& detail) {
+    enter([=, this](Instant now) { gateway_.record(now, event, who, detail); });
 }
 
 void GatewayNode::log_audit(const wire::AuditEntry& entry) {

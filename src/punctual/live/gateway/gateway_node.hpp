@@ -6,6 +6,7 @@
 #include "punctual/host/link_wire.hpp"
 #include "punctual/host/remote_radios.hpp"
 #include "punctual/host/reserved_boot_counter.hpp"
+#include "punctual/live/gateway/deputy.hpp"
 #include "punctual/live/gateway/gateway_process.hpp"
 #include "punctual/live/gateway/job_thread.hpp"
 #include "punctual/live/gateway/metrics.hpp"
@@ -28,13 +29,17 @@ public:
                 const client::Access& access, const host::HostClock& clock, net::Connector air,
                 SupervisorLink& supervisor, const SqliteStore::Opening& opening);
 
-    /// Returns how it went with the place that the last start left. `takes_over` is whether this is a `restart`.
-    Gateway::Resumption begin(bool takes_over);
+    /// Returns why it could not keep the last start's place, or nothing. `takes_over` is whether this is a `restart`.
+    /// The deputy, if there is one, has gone by then.
+    std::string begin(bool takes_over, Deputy* deputy);
     void suffer(const Faults& faults);
     /// Once a second.
     void count(Tally& tally);
-    /// As of the last count.
-    [[nodiscard]] bool at_work() const;
+    /// Whether it was at work at the last count, and has all that the last start had, or has waited long for it.
+    [[nodiscard]] bool has_recovered() const;
+    /// From when the last start stopped serving until `Gateway::back_at`.
+    [[nodiscard]] std::optional<Duration> time_away() const;
+    [[nodiscard]] Instant now() const { return waker_.clock().now(); }
     [[nodiscard]] bool disk_fails() const { return gateway_.counters().disk_fails; }
     void say(const std::string& text);
 
@@ -49,8 +54,11 @@ public:
     /// Frees all that the next start needs in order to load, and ends every other thread. It serves meanwhile, and
     /// can go on afterwards with its peers' disks. False if `patience` ran out, or the loop was stopped.
     bool put_away(Duration patience);
-    /// After that, runs the loop until it is stopped. That takes long if the new program can't open the store.
-    void serve_as_deputy();
+    /// After that, for the process that is about to load the new program: leaves the bulk of its place.
+    void leave_earlier_place(Instant now) const;
+    /// For its deputy: serves until it is stopped, and leaves, or until it is relieved, and ends the process. That
+    /// takes long if the new program can't open the store.
+    void serve_as_deputy(net::Descriptor socket, Instant forked_at);
     /// Lets go of the radios, passes on what it has heard, and leaves its place in the mesh for the next start.
     void leave();
 
@@ -59,6 +67,14 @@ private:
     void on_drop(FlowId flow, DropReason reason) override;
     bool free_boot_counter(Duration patience);
     void open_metrics();
+    void open_doors(const std::set<std::string>& dialled);
+    /// Makes every link while the deputy serves, and returns its place. Nothing if it fails to answer.
+    std::optional<Buffer> overlap(Deputy& deputy, bool has_earlier_place);
+    DeputyAnswer answer(const DeputyRequest& request, Instant forked_at);
+    void drain();
+    /// For what may come before the gateway has resumed, which must be its first event.
+    void enter(std::function<void(Instant)> event);
+    void let_events_in();
     void post(SqliteStore::Answer answer);
     /// Takes in what has changed there, and publishes its metrics and its trouble.
     void follow_folder();
@@ -72,7 +88,7 @@ private:
     void read_limit();
     void report_disk();
     void admit(std::unique_ptr<net::Link> link);
-    void record_refusal(const std::string& who, const std::string& detail);
+    void record(wire::AuditEvent event, const std::string& who, const std::string& detail);
     void log_audit(const wire::AuditEntry& entry);
 
     Path folder_;
@@ -89,7 +105,9 @@ private:
     std::string limit_trouble_;
     std::set<std::string> turned_away_;
     bool putting_away_ = false;
-    Duration clock_step_{};
+    Faults faults_;
+    std::optional<std::vector<std::function<void(Instant)>>> early_events_{std::in_place};
+    Instant away_from_;
     GatewayFigures figures_;
     std::string trouble_;
     host::Waker waker_;

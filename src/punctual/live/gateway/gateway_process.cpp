@@ -25,9 +25,10 @@ constexpr Duration stop_patience = 3s;
 constexpr Duration hand_over_patience = 5s;
 constexpr Duration restart_patience = std::chrono::years{100};
 
-RestartOutcome outcome_of(const Gateway::Resumption& resumption) {
-    if (!resumption.obstacle.empty()) return {false, "it has joined the mesh afresh, as " + resumption.obstacle};
-    return {true, fmt::format("it has kept its place in the mesh, after {:.0f} ms away", to_ms(resumption.away))};
+RestartOutcome outcome_of(const std::string& obstacle, std::optional<Duration> away) {
+    if (!obstacle.empty()) return {false, "it has joined the mesh afresh, as " + obstacle};
+    if (!away) return {true, "it has kept its place in the mesh, but no controller has come back to it"};
+    return {true, fmt::format("it has kept its place in the mesh, after {:.0f} ms away", to_ms(*away))};
 }
 
 /// A gateway's process from when it has loaded: it serves until it is told to stop or to restart.
@@ -46,25 +47,27 @@ public:
 
     [[noreturn]] void run(GatewayNode& node, bool takes_over) {
         node_ = &node;
-        Succession::complete();
+        const std::unique_ptr<Deputy> deputy = Succession::find_deputy(loop_);
         try {
-            unreported_ = outcome_of(node.begin(takes_over));
+            unreported_ = node.begin(takes_over, deputy.get());
         } catch (const std::runtime_error&) {
             // Otherwise the next start would take it for a crash, and doubt the history.
             node.put_away(stop_patience);
             throw;
         }
-        if (unreported_->kept_place) node.say(unreported_->text);
+        Succession::complete();
         do serve(node);
         while (!supervisor_.finishing() && !may_restart(node));
 
         if (put_away(node) && !supervisor_.finishing()) {
             announce_succession(claim_);
-            succession_.begin(loop_);
+            const Instant forked_at = node.now();
+            net::Descriptor socket = succession_.begin(loop_, [&] { node.leave_earlier_place(forked_at); });
             supervisor_.disown();
-            node.serve_as_deputy();
+            node.serve_as_deputy(std::move(socket), forked_at);
+        } else {
+            node.leave();
         }
-        node.leave();
         // The next start is waiting, and freeing a large store's index takes time.
         std::_Exit(0);
     }
@@ -97,7 +100,10 @@ private:
     void serve(GatewayNode& node) {
         const auto count = [&](Tally& tally) {
             node.count(tally);
-            if (serving_ && unreported_ && node.at_work()) report_restart(folder_, *std::exchange(unreported_, {}));
+            if (!serving_ || !unreported_ || !node.has_recovered()) return;
+            const RestartOutcome outcome = outcome_of(*std::exchange(unreported_, {}), node.time_away());
+            if (outcome.kept_place) node.say(outcome.text);
+            report_restart(folder_, outcome);
         };
         serving_ = true;
         supervisor_.serve({.on_faults = [&](const Faults& faults) { node.suffer(faults); }, .count = count});
@@ -124,7 +130,7 @@ private:
     GatewayNode* node_ = nullptr;
     std::optional<net::Ticker> handing_over_;
     bool serving_ = false;
-    std::optional<RestartOutcome> unreported_;
+    std::optional<std::string> unreported_;  ///< What `GatewayNode::begin` returned.
 };
 
 struct GatewayFiles {

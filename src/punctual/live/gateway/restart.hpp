@@ -29,7 +29,7 @@ void report_obstacle(const Path& folder, const std::string& text);
 
 /// These two wait for a restart that is under way.
 [[nodiscard]] bool gateway_runs(const Path& folder);
-/// Returns when the gateway is at work again, or has failed to be.
+/// Returns when the gateway has recovered, or has failed to.
 RestartOutcome restart_gateway(const Path& folder);
 
 }  // namespace punctual::live

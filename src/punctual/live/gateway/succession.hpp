@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "punctual/net/loop.hpp"
+#include "punctual/live/gateway/deputy.hpp"
 
 namespace punctual::live {
 
@@ -22,10 +22,13 @@ public:
 
     /// Whether the installed program succeeds with this command line and `option`. Runs the loop meanwhile.
     [[nodiscard]] bool rehearse(net::Loop& loop, const std::string& option) const;
-    /// Returns only in the deputy, which must end at SIGTERM, and dies with the process.
-    /// No other thread may be running.
-    void begin(net::Loop& loop) const;
-    /// For the new program, once it has loaded and handles its signals. Returns when the deputy, if any, has ended.
+    /// Returns only in the deputy, with its socket to the new program. It must end at SIGTERM, and dies with the
+    /// process. The process itself does `last_work` while the deputy serves, without the loop. No other thread may be
+    /// running.
+    [[nodiscard]] net::Descriptor begin(net::Loop& loop, const std::function<void()>& last_work) const;
+    /// For the new program, once. Null if it has none.
+    static std::unique_ptr<Deputy> find_deputy(net::Loop& loop);
+    /// For the new program, once it has taken over. Its signals have waited until then.
     static void complete();
     /// For the new program. Its disk may have failed since the check, so while the deputy serves, what throws is tried
     /// again. A signal to stop ends both processes meanwhile.
@@ -41,7 +44,6 @@ public:
 
 private:
     static bool wait_after(const std::runtime_error& error);
-    static void dismiss_deputy();
 
     std::string program_;
     std::vector<std::string> words_;

@@ -32,6 +32,8 @@ std::optional<Start> SupervisorLink::await_start() {
 
 void SupervisorLink::serve(const Duties& duties) {
     duties_ = duties;
+    if (const auto faults = std::exchange(unseen_faults_, std::nullopt); faults && duties.on_faults)
+        duties.on_faults(*faults);
     const net::Ticker tallies(loop_, duties.tally_period, [this] { send_tally(); });
     loop_.run();
     send_tally();
@@ -50,7 +52,7 @@ void SupervisorLink::on_order(ByteView bytes) {
     std::visit(Overloaded{[this](const Start& start) { start_ = start; },
                           [this](const Faults& faults) {
                               if (start_) start_->faults = faults;
-                              if (duties_.on_faults) duties_.on_faults(faults);
+                              duties_.on_faults ? duties_.on_faults(faults) : void(unseen_faults_ = faults);
                           },
                           [this](const Frozen& frozen) {
                               if (duties_.on_frozen) duties_.on_frozen(frozen);

@@ -45,6 +45,7 @@ private:
     bool finishing_ = false;
     std::unique_ptr<net::Link> link_;
     std::optional<Start> start_;
+    std::optional<Faults> unseen_faults_;  ///< They came before `serve`.
     Duties duties_;
     std::map<std::pair<FlowId, DropReason>, std::uint64_t> drops_;
 };

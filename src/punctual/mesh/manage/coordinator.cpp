@@ -38,11 +38,29 @@ constexpr Duration time_to_scan = 3s;
 /// In a frame of its own.
 constexpr std::size_t command_overhead_bytes = 14;
 
+/// Network time may have been corrected by this much since a peer was told it.
+constexpr Duration most_time_correction = 100ms;
+/// The knowledge of more might not fit one message.
+constexpr std::size_t most_changed_nodes = 512;
+/// Stands for the plans among the nodes that have changed.
+constexpr Address any_plan = broadcast;
+
 struct Saved {
+    struct Gateway {
+        Address address{};
+        GatewayLoad load;
+        std::optional<NetworkTime> known_until;
+        std::optional<PlannedGateway> ready;
+
+        static auto fields(auto& self) { return std::tie(self.address, self.load, self.known_until, self.ready); }
+    };
+
     Epoch epoch{};
     std::vector<Knowledge> knowledge;
+    ChangedNodes::Saved changed;
+    std::vector<Gateway> gateways;
 
-    static auto fields(auto& self) { return std::tie(self.epoch, self.knowledge); }
+    static auto fields(auto& self) { return std::tie(self.epoch, self.knowledge, self.changed, self.gateways); }
 };
 
 }  // namespace
@@ -197,27 +215,63 @@ std::vector<Knowledge> Coordinator::all_knowledge() const {
     return all;
 }
 
+std::vector<Knowledge> Coordinator::knowledge_since(Instant time) const {
+    const std::optional<std::vector<Address>> nodes = acting_ ? acting_->changed.since(time) : std::nullopt;
+    if (!nodes || nodes->size() > most_changed_nodes) return all_knowledge();
+    const auto is_unlisted = [&](Address node) { return !std::ranges::binary_search(view_.lists.nodes, node); };
+    Knowledge news{.is_news = false, .is_last = true};
+    // Any layout would have the receiver's courier look at every device again.
+    const bool has_plans = std::ranges::binary_search(*nodes, any_plan);
+    if (has_plans) news.plans.layout = view_.deployment.layout();
+    for (const Address node : *nodes) {
+        if (is_unlisted(node)) continue;
+        for (RadioReport& report : view_.survey.told_by(node, node)) {
+            std::erase_if(report.links, [&](const LinkReport& link) { return is_unlisted(link.from); });
+            news.survey.push_back(std::move(report));
+        }
+        if (view_.holdings.contains(node)) news.holdings.push_back(view_.holdings.at(node));
+        if (has_plans) std::ranges::move(view_.deployment.parts_of(node), std::back_inserter(news.plans.parts));
+        if (log_.of(node).node == node) news.logs.push_back(log_.of(node));
+    }
+    return {std::move(news)};
+}
+
+std::optional<NetworkTime> Coordinator::in_step_until(Address gateway) const {
+    if (!acting_) return std::nullopt;
+    if (acting_->known_until.contains(gateway)) return acting_->known_until.at(gateway);
+    const auto peer = peers_.find(gateway);
+    const bool is_in_step = peer != peers_.end() && peer->second.gave_its_knowledge &&
+                            peer->second.status.epoch == view_.time.epoch && !ways_.via(gateway);
+    return is_in_step ? std::optional(peer->second.status.at) : std::nullopt;
+}
+
 void Coordinator::learn(Instant now, const Knowledge& knowledge) {
+    ChangedNodes& changed = acting_->changed;
     for (const RadioReport& report : knowledge.survey) {
+        changed.add(now, report.node);
         if (knowledge.is_news) view_.survey.on_surveyed(report.node);
         knowledge.is_news ? view_.survey.add(report, true) : view_.survey.add_old(report);
     }
     if (knowledge.is_news) log_.on_survey(view_.time.mapping.to_network(now), knowledge.survey);
     for (const RadioReport& report : knowledge.corrections) {
+        changed.add(now, report.node);
         view_.survey.add(report, true);
         acting_->dispatcher.on_correction(now, report);
     }
     for (const Address device : knowledge.heard) view_.health.on_message(now, device);
     for (const NodeLog& other : knowledge.logs) log_.merge(other);
-    for (const Holding& holding : knowledge.holdings) merge(holding);
+    for (const Holding& holding : knowledge.holdings) merge(now, holding);
     if (knowledge.plans.layout.version == 0) return;
+    changed.add(now, any_plan);
+    for (const Part& part : knowledge.plans.parts) changed.add(now, part.node);
     merge(now, knowledge.plans);
     stored_plan_.on_update(knowledge.plans);
     acting_->courier.reconsider(now);
     follow_layout(now);
 }
 
-void Coordinator::merge(const Holding& told) {
+void Coordinator::merge(Instant now, const Holding& told) {
+    acting_->changed.add(now, told.device);
     Holding& holding = view_.holdings[told.device];
     const Challenge before = holding.challenge;
     holding.merge(told);
@@ -303,8 +357,8 @@ void Coordinator::adopt_own_part(Instant now, const Region& own) {
 
 void Coordinator::learn_holding(Instant now, const Report& report, const DeviceReport& contents) {
     using enum DeviceReport::Purpose;
-    merge(contents.held ? Holding{report.device, {}, {{*contents.held, report.sent_at}}}
-                        : Holding{report.device, report.sent_at});
+    merge(now, contents.held ? Holding{report.device, {}, {{*contents.held, report.sent_at}}}
+                             : Holding{report.device, report.sent_at});
     const Part* part = view_.deployment.find(report.device);
     if (contents.purpose == confirm || part == nullptr) return;
     if (contents.purpose != ask && contents.held == part->version) return;
@@ -320,6 +374,7 @@ void Coordinator::learn(Instant now, const Report& report, bool is_from_a_peer) 
     if (!contents || !std::ranges::binary_search(view_.lists.nodes, report.device)) return;
     // An answer to a plea would cost the device its plan, which may work again now that this gateway is back.
     if (contents->purpose == DeviceReport::Purpose::plea && now < acting_->since + time_to_find_ways) return;
+    acting_->changed.add(now, report.device);
     if (is_from_a_peer) deafness_.on_report_through_a_peer(now, report.device, *contents);
     if (contents->purpose == DeviceReport::Purpose::news) {
         // News of a loss that has waited out an outage may be overtaken by that of its end.
@@ -335,7 +390,7 @@ void Coordinator::learn(Instant now, const Report& report, bool is_from_a_peer) 
                                    is_remembered ? DeviceReport::Purpose::survey : contents->purpose);
     acting_->dispatcher.on_report(now, report.device, *contents);
     if (contents->has_challenge())
-        merge({.device = report.device, .challenge = contents->challenge, .challenged_at = report.sent_at});
+        merge(now, Holding{.device = report.device, .challenge = contents->challenge, .challenged_at = report.sent_at});
     const bool is_ask = contents->purpose == DeviceReport::Purpose::ask;
     const bool is_plea = contents->purpose == DeviceReport::Purpose::plea;
     const bool is_survey = contents->purpose == DeviceReport::Purpose::survey;
@@ -400,6 +455,7 @@ void Coordinator::on_peer_link(Instant now, Address gateway, bool up) {
     const bool has_parted = !up && peers_.contains(gateway) && peers_.at(gateway).status.parting;
     has_parted ? void(parted_.insert(gateway)) : void(parted_.erase(gateway));
     if (has_parted && ready_at_.contains(gateway)) ready_at_.at(gateway).second = now + time_to_link;
+    if (const auto until = has_parted ? in_step_until(gateway) : std::nullopt) acting_->known_until[gateway] = *until;
     if (ways_.via(gateway)) return void(peers_[gateway].is_linked = up);
     up ? void(peers_[gateway] = {.is_linked = true}) : void(peers_.erase(gateway));
     if (acting_) acting_->dispatcher.on_gateways(now);
@@ -449,6 +505,7 @@ void Coordinator::on_message(Instant now, Address gateway, between_gateways::Mes
     if (!acting_ || epoch != view_.time.epoch) return;
     std::visit(Overloaded{[&](const Knowledge& knowledge) {
                               peer->second.gave_its_knowledge |= knowledge.is_last;
+                              if (knowledge.is_last) acting_->known_until.erase(gateway);
                               learn(now, knowledge);
                           },
                           [&](const Report& report) { learn(now, report, true); },
@@ -535,7 +592,8 @@ void Coordinator::tell_status(Instant now) {
     deafness_.review(now, {.has_heirs = std::ssize(ready_at_) - ready_at_.contains(view_.self) >= least_to_plan,
                            .a_peer_hears_devices = std::ranges::any_of(peers_, hears_devices),
                            .flaps = flaps()});
-    Status own{.unheard = ways_.unheard(), .hears_devices = deafness_.hears_devices(now), .parting = parting_};
+    Status own{
+        .unheard = ways_.unheard(), .hears_devices = deafness_.hears_devices(now), .parting = parting_, .at = time};
     if (acting_) own.epoch = view_.time.epoch;
     if (acting_) own.flaps = acting_->flaps.records();
     if (acting_ && group_ && serving_ && !handing_over_ && !deafness_.is_deaf(now) &&
@@ -546,12 +604,15 @@ void Coordinator::tell_status(Instant now) {
                                           acting_ && acting_->courier.has_an_alarm(now)};
     if (own.ready) ready_at_[view_.self] = {*own.ready, now};
     for (auto& [address, peer] : peers_) {
+        own.knows_until = acting_ && acting_->known_until.contains(address) ? in_step_until(address) : std::nullopt;
         if (std::exchange(peer.told, own) != own || now >= peer.told_at + status_gap) {
             peer.told_at = now;
             send_bytes(address, tagged::encoded(between_gateways::Message{own}));
         }
         if (!is_with_us(now, peer) || std::exchange(peer.has_our_knowledge, true)) continue;
-        for (Knowledge& knowledge : all_knowledge()) send(address, std::move(knowledge));
+        const std::optional<NetworkTime> known = peer.status.knows_until;
+        const Instant since = known ? view_.time.mapping.to_local(*known) - most_time_correction : Instant::min();
+        for (Knowledge& knowledge : knowledge_since(since)) send(address, std::move(knowledge));
     }
     if (!acting_) return;
     forget_silent_gateways(now);
@@ -645,13 +706,39 @@ Instant Coordinator::next_wakeup() const {
     return std::min(review_at_, acting_ ? acting_->courier.next_wakeup() : never);
 }
 
-Buffer Coordinator::save() const { return tagged::encoded(Saved{view_.time.epoch, all_knowledge()}); }
+Buffer Coordinator::save(Instant since) const {
+    Saved saved{view_.time.epoch, knowledge_since(since)};
+    if (acting_) saved.changed = acting_->changed.save(since);
+    for (const auto& [address, load] : view_.loads) {
+        const auto ready = std::ranges::find(view_.ready, address, &PlannedGateway::address);
+        saved.gateways.push_back(
+            {address, load, in_step_until(address), ready != view_.ready.end() ? std::optional(*ready) : std::nullopt});
+    }
+    return tagged::encoded(saved);
+}
 
 void Coordinator::resume(Instant now, ByteView saved) {
     follow_epoch(now);
     const std::optional<Saved> before = tagged::decode<Saved>(saved);
     if (!acting_ || !before || before->epoch != view_.time.epoch) return;
+    // An earlier place only adds to its knowledge.
+    for (const auto& gateway : view_.loads.empty() ? before->gateways : std::vector<Saved::Gateway>()) {
+        // By the loads it knows that an alarm is on, which must go on holding the standby plans back.
+        view_.loads[gateway.address] = gateway.load;
+        if (gateway.known_until) acting_->known_until[gateway.address] = *gateway.known_until;
+        if (!gateway.ready) continue;
+        view_.ready.push_back(*gateway.ready);
+        ready_at_[gateway.address] = {*gateway.ready, now + time_to_link};
+        parted_.insert(gateway.address);
+    }
+    // None of this is news.
+    const ChangedNodes changed = acting_->changed;
     for (const Knowledge& knowledge : before->knowledge) learn(now, knowledge);
+    acting_->changed = changed;
+    acting_->changed.resume(before->changed);
+    // The radios are not yet waiting for it.
+    while (!acting_->courier.run(now)) {
+    }
 }
 
 }  // namespace punctual::mesh

@@ -4,6 +4,7 @@
 #include <optional>
 #include <variant>
 
+#include "punctual/mesh/manage/changed_nodes.hpp"
 #include "punctual/mesh/manage/courier.hpp"
 #include "punctual/mesh/manage/deafness.hpp"
 #include "punctual/mesh/manage/dispatcher.hpp"
@@ -30,9 +31,13 @@ struct Status {
     bool parting = false;                    ///< It is about to stop in order.
     std::vector<FlapDamping::Record> flaps;
     GatewayLoad load;
+    NetworkTime at;
+    /// After a planned restart of either: the sender has all that the receiver knew at this time.
+    std::optional<NetworkTime> knows_until;
 
     static auto fields(auto& self) {
-        return std::tie(self.epoch, self.ready, self.unheard, self.hears_devices, self.parting, self.flaps, self.load);
+        return std::tie(self.epoch, self.ready, self.unheard, self.hears_devices, self.parting, self.flaps, self.load,
+                        self.at, self.knows_until);
     }
     bool operator==(const Status& other) const {
         return epoch == other.epoch && ready == other.ready && parting == other.parting;
@@ -147,7 +152,8 @@ public:
     void run(Instant now);
     [[nodiscard]] Instant next_wakeup() const;
 
-    [[nodiscard]] Buffer save() const;
+    /// As `RootCarrier::save`.
+    [[nodiscard]] Buffer save(Instant since) const;
     /// Call it once `Joining` has resumed.
     void resume(Instant now, ByteView saved);
 
@@ -169,6 +175,9 @@ private:
         Surveyor surveyor;
         SurveyCheck survey_check;
         Instant since;
+        ChangedNodes changed{since};
+        /// For `Status::knows_until`, until that peer has given the rest.
+        std::map<Address, NetworkTime> known_until;
         std::optional<Notice> followed;
         bool surveyed = false;
         std::map<Address, NetworkTime> news_sent_at;
@@ -199,9 +208,13 @@ private:
     void send(Address gateway, decltype(between_gateways::InEpoch::body) body);
     void send_to_all(decltype(between_gateways::InEpoch::body) body);
     [[nodiscard]] std::vector<between_gateways::Knowledge> all_knowledge() const;
+    /// At least all that it has learnt since then.
+    [[nodiscard]] std::vector<between_gateways::Knowledge> knowledge_since(Instant time) const;
+    /// Until when it has all that this peer knew. A way round may have lost some.
+    [[nodiscard]] std::optional<NetworkTime> in_step_until(Address gateway) const;
     void learn(Instant now, const between_gateways::Knowledge& knowledge);
     void learn_holding(Instant now, const between_gateways::Report& report, const DeviceReport& contents);
-    void merge(const Holding& told);
+    void merge(Instant now, const Holding& told);
     /// Merges it, but keeps the cells that are running here and that its issuer has given up for lost.
     void merge(Instant now, const PlanUpdate& update);
     void follow_layout(Instant now);
@@ -232,7 +245,7 @@ private:
     PeerWays ways_{view_.self};
     /// When each gateway last said that it is ready. That outlasts a link, so a quick restart changes no plan.
     std::map<Address, std::pair<PlannedGateway, Instant>> ready_at_;
-    std::set<Address> parted_;  ///< Those that have stopped in order, which is no flap.
+    std::set<Address> parted_;  ///< Those that an orderly stop has cut it off from, which is no flap.
     std::optional<Acting> acting_;
     std::vector<Address> heard_;  ///< Since `heard_shared_at_`.
     Instant heard_shared_at_;

@@ -165,6 +165,14 @@ std::span<const Address> Deployment::planned_children(Edition edition, Address n
     return parts != editions_.end() ? std::span(parts->second.children.of(node)) : std::span<const Address>();
 }
 
+std::vector<Part> Deployment::parts_of(Address node) const {
+    std::vector<Part> found;
+    for (const auto& [edition, parts] : editions_) {
+        if (const Part* part = find(edition, node)) found.push_back(*part);
+    }
+    return found;
+}
+
 const Part* Deployment::find(Address node) const {
     const std::optional<std::size_t> place = region_of(node);
     return place ? find(layout_.regions[*place].planned, node) : nullptr;

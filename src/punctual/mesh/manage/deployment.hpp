@@ -141,6 +141,8 @@ public:
                std::views::filter([&region](Address child) { return region.members.contains(child); });
     }
 
+    [[nodiscard]] std::vector<Part> parts_of(Address node) const;
+
     // These tell of the regions in force.
 
     [[nodiscard]] const Part* find(Address node) const;

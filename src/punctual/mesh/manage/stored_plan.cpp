@@ -108,18 +108,10 @@ void StoredPlan::on_holding(Address device, bool has_new_challenge) {
 void StoredPlan::save_nodes(std::uint16_t page) {
     pressing_pages_.erase(page);
     other_pages_.erase(page);
-    const Layout& layout = view_.deployment.layout();
-    std::set<Edition> editions;
-    for (const Region& region : layout.regions) editions.insert(region.planned);
-    for (const Change& change : layout.changes) {
-        for (const Region& region : change.regions) editions.insert(region.planned);
-    }
     Page contents{plan_format(), view_.time.epoch};
     for (int place = 0; place < nodes_per_plan_page; ++place) {
         const auto node = static_cast<Address>(page * nodes_per_plan_page + place);
-        for (const Edition edition : editions) {
-            if (const Part* part = view_.deployment.find(edition, node)) contents.parts.push_back(*part);
-        }
+        std::ranges::move(view_.deployment.parts_of(node), std::back_inserter(contents.parts));
         if (view_.holdings.contains(node)) contents.holdings.push_back(view_.holdings.at(node));
     }
     view_.host.store_page(first_plan_page + page, tagged::encoded(contents));
