@@ -27,6 +27,8 @@ TEST(Merging, GoesOnAfterSeveralLossesAndTheGatewayGuessesAllThatIsMerged) {
     EXPECT_EQ(window.guess(brief(last - most_overtakers), start - 240ms), last - most_overtakers);
 }
 
+Message vital(Serial serial) { return {.kind = Kind::vital_reading, .serial = serial}; }
+
 Message heartbeat(Instant sent, Serial serial) {
     return {.kind = Kind::proof, .serial = serial, .expires = sent + notice_life, .payload = {0}};
 }
@@ -35,34 +37,49 @@ TEST(Merging, ClipsOnlyTheSerialsThatTheGatewayGuesses) {
     constexpr Serial last = 1000;
     Merging relay;
     SerialWindow window;
-    relay.on_taken(start, gateway, {.kind = Kind::vital_reading, .serial = last});
+    relay.on_taken(start, gateway, vital(last));
     window.learn(last);
     window.on_heard(last, start);
     const Instant now = start + 1s;
     for (Serial serial = last - 2 * serial_page; serial < last + 2 * serial_page; ++serial) {
         const bool clips = serial >= last && serial <= last + most_merged_ahead;
-        EXPECT_EQ(relay.may_clip(now, heartbeat(now, serial)), clips) << serial;
-        EXPECT_EQ(relay.may_clip(now, {.kind = Kind::vital_reading, .serial = serial}), clips) << serial;
+        EXPECT_EQ(relay.may_clip(now, heartbeat(now, serial), now), clips) << serial;
+        EXPECT_EQ(relay.may_clip(now, vital(serial), now), clips) << serial;
         for (const Instant sent : {start, now}) EXPECT_TRUE(!clips || window.guess(brief(serial), sent) == serial);
     }
 }
 
-TEST(Merging, ClipsNothingThatManyMayHaveOvertakenNorAValvesProof) {
+TEST(Merging, ClipsNoProofOfAValve) {
     Merging relay;
     relay.on_taken(start, gateway, heartbeat(start, 40));
-    EXPECT_FALSE(relay.may_clip(start + 1s, heartbeat(start + 1s, 40)));
+    EXPECT_FALSE(relay.may_clip(start + 1s, heartbeat(start + 1s, 40), start + 1s));
+}
+
+TEST(Merging, ClipsNothingThatHasWaited) {
+    Merging relay;
+    relay.on_taken(start, gateway, vital(40));
+    const Instant now = start + 1s;
+    EXPECT_TRUE(relay.may_clip(now, heartbeat(now, 41), now));
+    EXPECT_FALSE(relay.may_clip(now, heartbeat(now - 500ms, 41), now));
+    EXPECT_TRUE(relay.may_clip(now, vital(41), now));
+    EXPECT_FALSE(relay.may_clip(now, vital(41), now - 500ms));
+}
+
+TEST(Merging, ClipsNoReadingOfAFastFlowWhoseDeadlineLetsManyOvertakeIt) {
+    Merging relay;
     relay.on_taken(start, gateway, {.serial = 40});
-    EXPECT_TRUE(relay.may_clip(start + 1s, heartbeat(start + 1s, 41)));
-    EXPECT_FALSE(relay.may_clip(start + 1s, heartbeat(start + 500ms, 41)));
-    EXPECT_FALSE(relay.may_clip(start + 20ms, {.serial = 41}));
+    for (const Instant now : {start + 20ms, start + 1s}) {
+        EXPECT_FALSE(relay.may_clip(now, {.serial = 41}, now));
+        EXPECT_FALSE(relay.may_clip(now, vital(41), now));
+    }
 }
 
 TEST(Merging, ClipsAVitalReadingAmongBriefOnesButNotOneThatFollowsAGap) {
     Merging relay;
     relay.on_taken(start, gateway, brief(1000));
-    EXPECT_TRUE(relay.may_clip(start + 50ms, {.kind = Kind::vital_reading, .serial = 1001}));
-    EXPECT_FALSE(relay.may_clip(start + 50ms, {.kind = Kind::reading, .serial = 1001}));
-    EXPECT_FALSE(relay.may_clip(start + 850ms, {.kind = Kind::vital_reading, .serial = 1017}));
+    EXPECT_TRUE(relay.may_clip(start + 50ms, vital(1001), start));
+    EXPECT_FALSE(relay.may_clip(start + 50ms, {.serial = 1001}, start));
+    EXPECT_FALSE(relay.may_clip(start + 850ms, vital(1017), start + 850ms));
 }
 
 TEST(Merging, TakesASlowFlowsFirstSerialsButNotThoseOfARestart) {

@@ -23,6 +23,9 @@ constexpr Duration longest_merge_pause = 64s;
 constexpr Duration first_bar = 10s;
 constexpr std::uint8_t most_bars = 6;
 
+/// All of a slow flow's messages do, and few of a fast one's.
+bool proves_life(const Message& message) { return message.kind == Kind::proof || message.kind == Kind::vital_reading; }
+
 }  // namespace
 
 bool Merging::allows(Instant now, Address gateway, const Message& message) const {
@@ -41,18 +44,18 @@ bool Merging::allows(Instant now, Address gateway, const Message& message) const
     return skipped < (taken_at > now - brief_memory ? longest_step : 1);
 }
 
-bool Merging::may_clip(Instant now, const Message& message) const {
+bool Merging::may_clip(Instant now, const Message& message, Instant arrived) const {
     const auto flow = std::ranges::lower_bound(flows_, message.flow, {}, &Flow::id);
     // A gateway knows a valve's serials by its commands, any number of which may have been lost.
-    if (!flow->is_sensor || message.brief) return false;
+    if (!flow->is_sensor || !proves_life(message)) return false;
     const bool is_fast = flow->payload_taken_at > now - brief_memory;
     if (flow->was_brief)
-        return message.kind == Kind::vital_reading && is_fast &&
-               (message.serial - flow->serial - 1) % serial_page < longest_step;
-    // The gateway looks back only a few serials, and others may have overtaken this one by another way.
-    const bool may_be_overtaken =
-        message.kind == Kind::proof ? message.expires - notice_life < now - brief_memory : is_fast;
-    return !may_be_overtaken && (message.serial - flow->place) % serial_block <= most_merged_ahead;
+        return message.is_reading() && is_fast && (message.serial - flow->serial - 1) % serial_page < longest_step;
+    // The gateway looks back only a few serials. Many may overtake a fast flow's message by another way, and so may an
+    // alarm's first readings one that has waited.
+    const Instant sent = message.kind == Kind::proof ? message.expires - notice_life : arrived;
+    if (!flow->proved_life || (is_fast && message.is_reading()) || sent < now - brief_memory) return false;
+    return (message.serial - flow->place) % serial_block <= most_merged_ahead;
 }
 
 Merging::Flow& Merging::entry(Instant now, FlowId id) {
@@ -72,6 +75,7 @@ void Merging::on_taken(Instant now, Address gateway, const Message& message) {
     flow.taken_at = now;
     flow.is_sensor = message.is_reading() || (flow.is_sensor && message.kind == Kind::proof);
     flow.was_brief = message.brief;
+    flow.proved_life = proves_life(message);
     if (!message.brief) flow.place = static_cast<std::uint16_t>(message.serial % serial_block);
     if (message.kind == Kind::proof) return;
     flow.payload_taken_at = now;
