@@ -70,6 +70,21 @@ TEST_F(SlowSensor, RepeatsADoubtWithinAnyFirstTrialWhileItIsNotAdmitted) {
     for (int trial = 0; trial < 20; ++trial) EXPECT_THAT(told_in(3900ms), testing::Contains(in_doubt));
 }
 
+TEST_F(SlowSensor, RepeatsOnlyItsPathAndStillSendsItsRoutineReports) {
+    way_up = {.bound = 300ms, .hops = 4, .via = Address{17}, .strict_verdict = in_doubt};
+    grant(FlowState::degraded);
+    run_for(10s);
+    EXPECT_GE(told_in(2min).size(), 30);
+    const auto whole =
+        std::ranges::count_if(gateway.proofs, [](const Proof& proof) { return proof.sending.has_value(); });
+    EXPECT_THAT(whole, testing::AllOf(testing::Ge(2), testing::Le(3)));
+    for (const Proof& proof : gateway.proofs) {
+        if (!proof.path) continue;
+        EXPECT_EQ(std::tie(proof.path->hops, proof.path->via), std::tie(way_up.hops, way_up.via));
+        EXPECT_GE(proof.path->bound, way_up.bound);
+    }
+}
+
 TEST_F(SlowSensor, SendsARepeatJustAfterAReadingAndNotInItsFrame) {
     way_up.strict_verdict = in_doubt;
     grant(FlowState::degraded);

@@ -83,7 +83,12 @@ TEST(ProofBodies, OfAnyOtherLengthOrWithAnUnknownVerdictAreRefused) {
     EXPECT_EQ(sizes_taken(encode(ProofBody{.short_gap = 0us})), (std::vector<std::size_t>{2, call.size()}));
     EXPECT_FALSE(decode_proof(encode(ProofBody{.fail_safes = FailSafeReport{.lost_since = RoughDate{1}}})));
     EXPECT_EQ(sizes_taken(report), (std::vector{report.size(), report.size() + 1}));
+    Payload path = encode(ProofBody{.path = PathReport{.strict_verdict = Verdict::busy_relay}});
+    EXPECT_EQ(path.size(), 5);
+    path.push_back(0);
+    EXPECT_FALSE(decode_proof(path));
     constexpr Verdict unknown{7};
+    EXPECT_FALSE(decode_proof(encode(ProofBody{.path = PathReport{.verdict = unknown}})));
     using Report = ProofBody::Report;
     for (const Report& odd : {Report{.path = {.verdict = unknown}}, Report{.path = {.strict_verdict = unknown}},
                               Report{.state = FlowState{5}}})

@@ -152,20 +152,38 @@ std::optional<SendingLog> decode_log(ByteView bytes, Serial next_serial) {
     return decoder.ok() && decoder.at_end() ? std::optional(log) : std::nullopt;
 }
 
-void put_report(Payload& payload, const ProofBody::Report& report) {
-    const PathReport& path = report.path;
-    PayloadWriter out(payload);
+void put_path(PayloadWriter& out, const PathReport& path, bool has_bounds) {
     put_verdict(out, path.verdict, Verdict::fits);
+    put_small(out, path.hops, usual_hops_bits);
+    put_small(out, path.via, usual_id_bits);
+    if (!has_bounds) return;
+    out.put(bound_byte(path.bound), byte_bits);
+    put_verdict(out, path.strict_verdict, path.verdict);
+}
+
+bool take_path(BitReader& in, PathReport& path, bool has_bounds) {
+    path.verdict = take_verdict(in, Verdict::fits);
+    path.hops = take_small<std::uint8_t>(in, usual_hops_bits);
+    path.via = take_small<Address>(in, usual_id_bits);
+    if (has_bounds) {
+        path.bound = take_bound(in);
+        path.strict_verdict = take_verdict(in, path.verdict);
+    }
+    return std::max(path.verdict, path.strict_verdict) <= Verdict::over_rate;
+}
+
+void put_report(Payload& payload, const ProofBody& proof) {
+    PayloadWriter out(payload);
+    out.put_flag(!proof.report);
+    if (!proof.report) {
+        put_path(out, proof.path.value(), true);
+        return out.finish();
+    }
+    const ProofBody::Report& report = *proof.report;
     out.put(report.watchdog ? of_a_valve : number(report.state), state_bits);
     out.put_flag(report.spare);
-    put_small(out, path.hops, usual_hops_bits);
-    if (report.watchdog) {
-        out.put(watchdog_code(*report.watchdog), watchdog_bits);
-    } else {
-        out.put(bound_byte(path.bound), byte_bits);
-        put_verdict(out, path.strict_verdict, path.verdict);
-    }
-    put_small(out, path.via, usual_id_bits);
+    put_path(out, report.path, !report.watchdog);
+    if (report.watchdog) out.put(watchdog_code(*report.watchdog), watchdog_bits);
     put_count(out, report.next_serial);
     put_count(out, report.boot.count);
     out.put(report.boot.life, life_bits);
@@ -182,21 +200,18 @@ void put_report(Payload& payload, const ProofBody::Report& report) {
     if (payload.size() + bytes.size() <= max_payload_bytes) payload.insert(payload.end(), bytes.begin(), bytes.end());
 }
 
-bool take_report(ByteView bytes, ProofBody::Report& report) {
-    PathReport& path = report.path;
+bool take_report(ByteView bytes, ProofBody& proof) {
     BitReader in(bytes);
-    path.verdict = take_verdict(in, Verdict::fits);
+    if (in.take_flag()) return take_path(in, proof.path.emplace(), true) && in.ok() && in.at_end();
+    ProofBody::Report& report = proof.report.emplace(ProofBody::Report{});
     const std::uint64_t state = in.take(state_bits);
     report.spare = in.take_flag();
-    path.hops = take_small<std::uint8_t>(in, usual_hops_bits);
+    if (!take_path(in, report.path, state != of_a_valve)) return false;
     if (state == of_a_valve) {
         report.watchdog = watchdog_of(in.take(watchdog_bits));
     } else {
         report.state = static_cast<FlowState>(state);
-        path.bound = take_bound(in);
-        path.strict_verdict = take_verdict(in, path.verdict);
     }
-    path.via = take_small<Address>(in, usual_id_bits);
     report.next_serial = take_count(in);
     report.boot = {.count = take_count(in), .life = in.take<std::uint16_t>(life_bits)};
     if (in.take_flag()) report.meaning = in.take<Meaning>(byte_bits * sizeof(Meaning));
@@ -204,8 +219,7 @@ bool take_report(ByteView bytes, ProofBody::Report& report) {
         report.sending = decode_log(in.rest(), report.next_serial);
         if (!report.sending) return false;
     }
-    return in.ok() && std::max(path.verdict, path.strict_verdict) <= Verdict::over_rate &&
-           report.state <= FlowState::closed && report.meaning != Meaning::unstated;
+    return in.ok() && report.state <= FlowState::closed && report.meaning != Meaning::unstated;
 }
 
 void put_sibling(PayloadWriter& out, const ProofBody::Sibling& sibling, const ProofBody::Sibling& signer) {
@@ -247,10 +261,11 @@ bool take_siblings(ByteView bytes, const ProofBody::Sibling& signer, ProofBody& 
 }  // namespace
 
 Payload encode(const ProofBody& proof, Serial serial, FlowId flow) {
-    const std::uint8_t code = proof.report ? report_code : proof.is_heartbeat() ? number(proof.verdict) : gap_code;
+    const bool reports = proof.report || proof.path;
+    const std::uint8_t code = reports ? report_code : proof.is_heartbeat() ? number(proof.verdict) : gap_code;
     Payload payload{static_cast<std::uint8_t>(code * ProofBody::beats + proof.beat % ProofBody::beats)};
-    if (proof.report) {
-        put_report(payload, *proof.report);
+    if (reports) {
+        put_report(payload, proof);
     } else if (proof.short_gap) {
         put_uint(payload, ByteTime::floor(*proof.short_gap), 1);
     } else if (proof.fail_safes) {
@@ -271,7 +286,7 @@ std::optional<ProofBody> decode_proof(const Payload& payload, Serial serial, Flo
     ProofBody proof{.beat = static_cast<std::uint8_t>(first % ProofBody::beats)};
     bool sound = true;
     if (code == report_code) {
-        sound = take_report(reader.take(reader.left()), proof.report.emplace(ProofBody::Report{}));
+        sound = take_report(reader.take(reader.left()), proof);
     } else if (code == gap_code && reader.left() > 1) {
         proof.fail_safes = FailSafeReport::from_bytes(reader.take(reader.left()));
         sound = proof.fail_safes.has_value();

@@ -8,7 +8,8 @@
 
 namespace punctual::mesh {
 
-/// The payload of a `Kind::proof` message: a heartbeat, a report, word of a short gap, or a valve's fail-safe actions.
+/// The payload of a `Kind::proof` message: a heartbeat, a report or its path alone, word of a short gap, or a valve's
+/// fail-safe actions.
 struct ProofBody {
     struct Report {
         PathReport path;
@@ -44,8 +45,9 @@ struct ProofBody {
     /// The verdict and the siblings are only a heartbeat's.
     Verdict verdict = Verdict::fits;
     boost::container::static_vector<Sibling, most_siblings> siblings;
+    std::optional<PathReport> path;  ///< A sensor's, with nothing else of a report.
 
-    [[nodiscard]] bool is_heartbeat() const { return !report && !short_gap && !fail_safes; }
+    [[nodiscard]] bool is_heartbeat() const { return !report && !path && !short_gap && !fail_safes; }
     /// The message's own serial, if the body has all of it.
     [[nodiscard]] std::optional<Serial> whole_serial() const {
         if (report) return report->next_serial;
