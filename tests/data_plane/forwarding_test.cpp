@@ -1,4 +1,5 @@
 #include "data_plane/plans.hpp"
+#include "punctual/core/status_timing.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -216,6 +217,20 @@ TEST(Overload, SpareAndLesserMessagesCostNoPromise) {
         EXPECT_EQ(rig.on_time(level), 1);
         EXPECT_LT(rig.on_time(pressure), 0.7);
         EXPECT_GT(rig.on_time(pressure), 0.1) << "they take the room that is left";
+    }
+}
+
+TEST(Overload, AReadingThatKeepsALeaseIsPromptHoweverLongItsDeadline) {
+    Rig rig(4);
+    rig.start(chain().plan);
+    int turn = 0;
+    rig.repeat(20ms, 8s, [&] {
+        if (++turn % 60 == 0) rig.send(leaf, level, {.deadline = 4s, .priority = 3, .kind = Kind::vital_reading});
+        for (int count = 0; count < 8; ++count) rig.send(2, static_cast<FlowId>(10 + count), {150ms, 0, 2});
+    });
+    for (const Rig::Sent& sent : rig.sent) {
+        if (sent.flow != level) continue;
+        EXPECT_LT(sent.arrived.value() - sent.at, timing::notice - timing::heartbeat_gap);
     }
 }
 
