@@ -50,6 +50,7 @@ protected:
         while (member.next_due(situation) <= end) {
             now = std::max(now, member.next_due(situation));
             if (const std::optional<Parcel> parcel = member.poll(now, situation, [&] { return survey; })) {
+                if (parcel->direction == Direction::down) continue;  // A notice that it passes on.
                 const ParcelKey::Opened opened = key.open(situation.time.mapping.to_network(now), *parcel).value();
                 reports.push_back(decode_report(view(opened.contents), config.hardware).value());
             }
@@ -85,6 +86,21 @@ TEST_F(AMember, ThatComeLateAskAtOnceAndUntilTheyHaveAPlan) {
     const Duration cycle = Timing(config.hardware).cycle();
     EXPECT_EQ(assignment.starts_at, NetworkTime{(60s / cycle + 10) * cycle});
     EXPECT_EQ(reports_within(60s), std::vector{DeviceReport{.held = 7}});
+}
+
+TEST_F(AMember, ThatIsToldOfAnotherRegionsPlanIsNotLostOnceItsOwnIsConfirmed) {
+    situation.findings.hears_a_plan = true;
+    ASSERT_TRUE(give(pieces(7, key)));
+    reports_within(10s);
+    PlanKeeper neighbour(Address{21}, 1, config.hardware, epoch);
+    neighbour.pass_on({.edition = 9, .start_cycle = 10s / Timing(config.hardware).cycle()}, hop_key);
+    Parcel notice = neighbour.take_parcel();
+    notice.device = node;
+    give({notice});
+    ASSERT_EQ(reports_within(100ms).at(0).purpose, Purpose::ask);
+    ASSERT_NE(member.plea_due(situation), never);
+    ASSERT_FALSE(give(pieces(7, key)));
+    EXPECT_EQ(member.plea_due(situation), never);
 }
 
 TEST_F(AMember, IgnoreAPlanThatIsHalfDeliveredMixedOldOrAnothers) {

@@ -69,6 +69,7 @@ void Member::show_key(Instant now) {
 Member::News Member::open(Instant now, const SharedTime& time, const Parcel& parcel, bool is_wayless) {
     if (parcel.direction != Direction::down || parcel.device != self_) return {};
     const NetworkTime network_now = time.mapping.to_network(now);
+    const bool lacked_a_part = keeper_.lacks_a_part();
     if (!keeper_.take_notice(network_now.time_since_epoch() / Timing(hardware_).cycle(), parcel)) {
         std::optional<ParcelKey::Opened> opened = key_.open(network_now, parcel);
         own_key_used_ |= opened.has_value();
@@ -86,11 +87,13 @@ Member::News Member::open(Instant now, const SharedTime& time, const Parcel& par
         take_piece(now, opened->sent_at, std::get<PlanPiece>(*contents), former ? *former : key_);
     }
     std::optional<Assignment> assignment = keeper_.take_assignment();
-    if (!assignment) return {};
-    asks_ = 0;
-    asking_since_ = never;
-    ask_at_ = now;
-    return std::move(*assignment);
+    // The notice may have been another region's. The answer to its ask is then the part that it runs already.
+    if (assignment || (lacked_a_part && !keeper_.lacks_a_part())) {
+        asks_ = 0;
+        asking_since_ = never;
+        ask_at_ = now;
+    }
+    return assignment ? News(std::move(*assignment)) : News();
 }
 
 bool Member::begin_survey(Instant now, bool is_lost) {
