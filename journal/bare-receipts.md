@@ -32,4 +32,6 @@ If the check fails, the gateway asks its peers for other commands with that seri
 ## When a receipt is whole
 
 A carrier that is cut off sends its copies to nobody, and a receipt that strays to another gateway can't be completed there.
-Its controller is in doubt 700 ms later, and says so in each command. The valve then sends whole receipts, and repeats the last ones whole.
+If its controller still hears the other gateways, it moves to them, and writes the command's row itself.
+If the controller is cut off too, its commands say so from 700 ms on. The valve then sends whole receipts, and repeats the last ones whole.
+At first, every command in doubt had a whole receipt and whole repeats. That made a congested plant's receipts longest just when air was shortest.

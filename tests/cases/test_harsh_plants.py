@@ -139,6 +139,16 @@ class FewChannels(HarshPlant):
         return plant
 
     @reserves_cores(1)
+    def test_more_valves_than_two_channels_can_carry_leave_some_their_promises(self) -> None:
+        """If marked valves kept all their air, the share would be about 0.03."""
+        plant = GridPlant("channels = [15, 25]\ngateway_radios = 2")
+        plant.add_gateways(-0.6, 1, 3)
+        plant.add_crowd(10, 5, [Flow("down", 100, 80, 0.99, priority=0)])
+        run = self.run_of(plant, score=(30, 40))
+        expect_on_most_seeds(lambda seed: share(run(seed)), Gate(2, most_wrong=2, more_per_wrong=2),
+                             right=at_least(0.25), at_worst=at_least(0.1))
+
+    @reserves_cores(1)
     def test_known_issue_a_busy_plant_keeps_its_share_if_3_in_100_frames_are_damaged(self) -> None:
         plant = self.crowd("channels = [11, 15, 20, 25]", 12, [BUSY_SENSOR] * 9 + [BUSY_VALVE])
         self.expect_a_shortfall(share, right=0.85, floor=0.2, sound=self.run_of(plant, score=(25, 30)),

@@ -123,8 +123,10 @@ TEST_F(Takeover, LosesNoReceiptThatWasOnItsWay) {
     restart();
     ASSERT_TRUE(obeys(of_term(1, 0), false));
     gateway.arrivals.clear();
-    for (const Serial serial : {of_term(1, 1), of_term(2, 0)})
+    for (const Serial serial : {of_term(1, 1), of_term(2, 0)}) {
+        gateway.commands[{valve_flow.id, serial}] = numbered(serial);
         root->send_command(now, valve_flow.id, serial, numbered(serial), now + valve_flow.deadline, {});
+    }
     run_for(1s);
     EXPECT_THAT(gateway.arrivals, testing::Contains(testing::Field(&Arrival::serial, of_term(1, 1))));
 }

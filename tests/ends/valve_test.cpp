@@ -209,6 +209,7 @@ TEST_F(Commands, TheOnlyCommandOfANewControllerIsObeyedOnASlowFlashAfterAnOpenin
 
 TEST_F(Commands, AnOpeningMovesNothingAndDoesNotPutTheWatchdogOff) {
     join();
+    gateway.commands[{flow.id, 100}] = numbered(100);
     relay(issued(100));
     const Instant due = now + default_watchdog(flow);
     run_for(flow.period);
@@ -448,21 +449,21 @@ TEST_F(CrowdedReceipts, ThatWereLostAreRepeatedForAControllerInDoubt) {
 TEST_F(CrowdedReceipts, OfAnEarlierTermAreNotRepeatedBesideTheNextControllersFirst) {
     ASSERT_THAT(receipts_after({0, 1, 2, 3}), testing::SizeIs(4));
     const Serial first = first_serial_of(1) + 1;
-    root->send_command(now, flow.id, first, numbered(first), now + flow.deadline, {true, true, true});
+    command(flow, first, true, true);
     run_for(250ms);
     EXPECT_EQ(gateway.arrivals.back().serial, first);
     EXPECT_EQ(drops.count(DropReason::bad_tag), 0);
 }
 
-TEST_F(CrowdedReceipts, ThatNoGatewayCouldCompleteAreRepeatedWithTheirPayloads) {
+TEST_F(CrowdedReceipts, ThatNoGatewayCouldCompleteAreRepeatedWholeForAControllerThatIsCutOff) {
     ASSERT_THAT(receipts_after({0, 1, 2}), ElementsAre(1, 1, 1));
     command(flow, 3, false);
     gateway.commands.clear();
     run_for(250ms);
     ASSERT_EQ(gateway.arrivals.size(), 1);
-    command(flow, 4, true);
-    run_for(20ms);
-    ASSERT_EQ(gateway.arrivals.size(), 4);
+    root->send_command(now, flow.id, 4, numbered(4), now + flow.deadline, {.promised = true, .cut_off = true});
+    run_for(1s);
+    ASSERT_EQ(gateway.arrivals.size(), 5);
     for (const Arrival& receipt : gateway.arrivals) EXPECT_EQ(receipt.payload, numbered(receipt.serial));
 }
 
@@ -474,16 +475,37 @@ TEST_F(CrowdedReceipts, ConfirmNoOtherPayloadThanTheValveObeyed) {
     EXPECT_EQ(gateway.arrivals.size(), 1);
 }
 
+TEST_F(CrowdedReceipts, AreNotRepeatedByAMarkedValveThatGetsFewOfItsCommands) {
+    open(flow);
+    run_for(5s);
+    const auto repeats_with = [&](Tenure tenure, Serial first) {
+        const std::size_t before = gateway.arrivals.size();
+        for (Serial serial = first; serial < first + 30; serial += 3) {
+            gateway.commands[{flow.id, serial}] = numbered(serial);
+            Message sent = make_message(Kind::command, flow, serial, numbered(serial), now + flow.deadline,
+                                        MessageKey(keys_of(device_address).device));
+            sent.tenure = tenure;
+            relay(sent);
+            run_for(750ms);
+        }
+        return gateway.arrivals.size() - before - 10;
+    };
+    EXPECT_EQ(repeats_with(Tenure::newcomer, 0), 0);
+    EXPECT_GE(repeats_with(Tenure::single, 30), 9);
+}
+
 class CrowdedReceiptsOfLongCommands : public CrowdedReceipts {
 protected:
-    std::vector<std::size_t> receipts_after_four(bool in_doubt) {
+    std::vector<std::size_t> receipts_after_four(bool cut_off) {
         flow.payload_bytes = 16;
         open(flow);
         run_for(5s);
         std::vector<std::size_t> counts;
         for (Serial serial = 0; serial < 4; ++serial) {
             const Payload& payload = gateway.commands[{flow.id, serial}] = Payload(flow.payload_bytes, 1);
-            root->send_command(now, flow.id, serial, payload, now + flow.deadline, {true, in_doubt || serial == 0});
+            root->send_command(
+                now, flow.id, serial, payload, now + flow.deadline,
+                {.promised = true, .in_doubt = cut_off || serial == 0, .cut_off = cut_off && serial > 0});
             run_for(100ms);
             counts.push_back(gateway.arrivals.size());
         }

@@ -61,8 +61,10 @@ private:
     void hand_over(Instant now, const Command& command, Fence fence);
     void give_receipt(Instant now, const Command& command);
     void send_receipts(Instant now, bool urgent = false);
-    void repeat_receipts(Instant now);
+    void repeat_receipts(Instant now, bool bare);
     [[nodiscard]] Instant receipts_due() const;
+    /// Whether over a third of its commands have lately not come.
+    [[nodiscard]] bool is_thinned(Instant now) const;
     std::optional<PathReport> way_up(Instant now);
     void report(Instant now);
     [[nodiscard]] Duration patience() const;

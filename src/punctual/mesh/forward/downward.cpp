@@ -12,6 +12,8 @@ constexpr int command_steps_per_cycle = 8;
 /// Of a hop that has sent no news yet.
 constexpr int usual_windows = 8;
 constexpr float usual_command_success = 0.97F;
+/// A link that is worse is about to be left.
+constexpr double least_usual_success = 0.25;
 constexpr std::size_t usual_body_bytes = 22;
 constexpr Duration downward_news_life = 20s;
 constexpr Duration unused_news_life = 4s;
@@ -152,6 +154,15 @@ LinkState* Downward::present_link(Instant now, FlowId flow) const {
     const Route* route = find(flow);
     const Way* way = route != nullptr ? present(now, *route) : nullptr;
     return way != nullptr ? way->link : nullptr;
+}
+
+Duration Downward::waste_of(Instant now, FlowId flow) const {
+    const Route* route = find(flow);
+    const Way* way = route != nullptr ? present(now, *route) : nullptr;
+    if (way == nullptr) return {};
+    // Later hops share the first one's air, and so are taken to fail as often.
+    const double failures = 1 / std::max<double>(way->link->usual_success(), least_usual_success) - 1;
+    return scaled(usual_slot_, way->hops * failures / static_cast<double>(clock_.channels));
 }
 
 Duration Downward::queues_beyond(Instant now, const Way& way) const {

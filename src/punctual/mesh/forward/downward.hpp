@@ -48,6 +48,8 @@ public:
 
     /// The first way that works, or else the least bad. Null if no frame can be sealed for either.
     [[nodiscard]] LinkState* present_link(Instant now, FlowId flow) const;
+    /// The air that a command's failed tries are likely to take on all its hops, shared among the channels.
+    [[nodiscard]] Duration waste_of(Instant now, FlowId flow) const;
     struct Assessment {
         PathReport path;
         bool failing = false;
