@@ -6,11 +6,12 @@
 #include <asio/io_context.hpp>
 #include <asio/post.hpp>
 #include <asio/signal_set.hpp>
-#include <asio/steady_timer.hpp>
 #include <asio/thread_pool.hpp>
 #include <csignal>
 #include <list>
 #include <optional>
+
+#include "punctual/net/timer_queue.hpp"
 
 namespace punctual::net {
 namespace {
@@ -137,40 +138,15 @@ pid_t Loop::fork() {
     return child;
 }
 
-class Timer::State : public std::enable_shared_from_this<State> {
+class Timer::State : public TimerQueue::Entry {
 public:
-    State(Loop& loop, std::function<void()> handler) : timer_(loop.context()), handler_(std::move(handler)) {}
+    State(Loop& loop, std::function<void()> handler)
+        : Entry(std::move(handler)), queue_(TimerQueue::of(loop.context())) {}
 
-    void set(MachineTime when) {
-        if (when == when_) return;
-        when_ = when;
-        if (when == MachineTime::max()) {
-            timer_.cancel();
-        } else {
-            arm();
-        }
-    }
+    void set(MachineTime when) { queue_.set(*this, when); }
 
 private:
-    void arm() {
-        const MachineTime now = machine_now();
-        timer_.expires_after(std::clamp(when_, now, now + 1h) - now);
-        timer_.async_wait([self = shared_from_this()](std::error_code error) {
-            if (!error) self->expire();
-        });
-    }
-
-    // A wait that had ended already when the time was changed still gets here.
-    void expire() {
-        if (when_ == MachineTime::max()) return;
-        if (machine_now() < when_) return arm();
-        when_ = MachineTime::max();
-        handler_();
-    }
-
-    asio::steady_timer timer_;
-    std::function<void()> handler_;
-    MachineTime when_ = MachineTime::max();
+    TimerQueue& queue_;
 };
 
 Timer::Timer(Loop& loop, std::function<void()> handler) : state_(std::make_shared<State>(loop, std::move(handler))) {}

@@ -7,6 +7,7 @@
 
 #include "punctual/core/time.hpp"
 #include "punctual/net/link.hpp"
+#include "punctual/net/machine_clock.hpp"
 
 namespace punctual::net {
 
@@ -102,6 +103,8 @@ private:
 
     private:
         static constexpr std::size_t length_bytes = 4;
+        /// After handing messages over for this long, a link lets the loop write their answers and serve its timers.
+        static constexpr Duration longest_turn = 100us;
 
         void later(void (*work)(State&)) {
             asio::post(stream_->get_executor(), [self = this->shared_from_this(), work] { work(*self); });
@@ -133,7 +136,14 @@ private:
                    holds_input_(*stream_)) {
                 filled_ += stream_->read_some(asio::buffer(incoming_) + filled_, error);
             }
-            ByteView rest = view(incoming_).first(filled_);
+            read_error_ = error == asio::error::would_block ? std::error_code() : error;
+            hand_over();
+        }
+
+        void hand_over() {
+            const MachineTime turn_ends = machine_now() + longest_turn;
+            const auto go_on_later = [this] { later([](State& state) { state.hand_over(); }); };
+            ByteView rest = view(incoming_).first(filled_).subspan(handed_);
             while (!closed_ && rest.size() >= length_bytes) {
                 const std::size_t marked = ByteReader(rest).take_uint(length_bytes);
                 const bool is_control = on_control && marked >= control_bit;
@@ -143,30 +153,28 @@ private:
                 if (rest.size() < length_bytes + length) break;
                 const ByteView message = rest.subspan(length_bytes, length);
                 rest = rest.subspan(length_bytes + length);
+                handed_ += length_bytes + length;
                 try {
                     (is_control ? on_control : handlers_.on_message)(message);
                 } catch (...) {
                     // The loop may be run again, and then this goes on with the next message.
-                    keep(rest);
-                    later([](State& state) { state.take(0); });
+                    go_on_later();
                     throw;
                 }
+                if (!rest.empty() && machine_now() > turn_ends) return go_on_later();
             }
-            if (error && error != asio::error::would_block) fail(error.message());
+            if (read_error_) fail(read_error_.message());
             if (closed_) return;
             const bool was_full = filled_ == incoming_.size();
-            keep(rest);
+            std::memmove(incoming_.data(), rest.data(), rest.size());
+            filled_ = rest.size();
+            handed_ = 0;
             // Grows for a busy link up to a point, and beyond that only for one long message.
             if (was_full && (incoming_.size() < 65536 || filled_ == incoming_.size())) {
                 incoming_.resize(2 * incoming_.size());
             }
             write();
             read();
-        }
-
-        void keep(ByteView rest) {
-            std::memmove(incoming_.data(), rest.data(), rest.size());
-            filled_ = rest.size();
         }
 
         std::shared_ptr<Stream> stream_;
@@ -177,6 +185,8 @@ private:
         Handlers handlers_;
         std::vector<std::uint8_t> incoming_ = std::vector<std::uint8_t>(1024);
         std::size_t filled_ = 0;
+        std::size_t handed_ = 0;      ///< Of those bytes, the ones whose messages have been handed over.
+        std::error_code read_error_;  ///< What came after those bytes.
         std::vector<std::uint8_t> gathered_;
         std::vector<std::uint8_t> writing_;
         bool overflowed_ = false;
