@@ -2,8 +2,18 @@
 import http.client
 import shutil
 import socket
+from contextlib import suppress
+from pathlib import Path
 
 from live_plant import GATEWAYS, LiveTest, eventually
+
+
+def open_files(process: int) -> set[str]:
+    names = set()
+    for descriptor in Path(f"/proc/{process}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            names.add(str(descriptor.readlink()))
+    return names
 
 
 class Spread(LiveTest):
@@ -30,6 +40,16 @@ class Spread(LiveTest):
         self.addCleanup(scrape.close)
         scrape.request("GET", "/metrics")
         self.assertRegex(scrape.getresponse().read().decode(), r'punctual_gateway_syncs_total\{gateway="GW-1"\} [1-9]')
+
+    def test_the_devices_of_one_process_share_one_link_to_the_air(self) -> None:
+        state = self.provision()
+        self.start("air", self.plant, "--folder", state / "air")
+        devices = self.start("devices", state / "devices")
+        for name in GATEWAYS:
+            self.start("gateway", state / "gateways" / name)
+        eventually(lambda: self.readings("--access", state / "clients/operator"))
+        tcp = {f"socket:[{row.split()[9]}]" for row in Path("/proc/net/tcp").read_text().splitlines()[1:]}
+        self.assertEqual(len(tcp & open_files(devices.pid)), 1)
 
     def test_a_scenario_gets_its_record_from_gateways_elsewhere(self) -> None:
         state = self.provision()

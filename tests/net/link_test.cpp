@@ -1,5 +1,10 @@
 #include <gtest/gtest.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
+
+#include <deque>
+#include <map>
+#include <thread>
 
 #include "punctual/core/random.hpp"
 #include "punctual/net/dialer.hpp"
@@ -53,6 +58,20 @@ TEST_F(Links, CarryMessagesOfEverySizeWholeAndInOrder) {
     EXPECT_TRUE(inbox.messages == messages);
 }
 
+TEST_F(Links, WriteTheAnswerToASlowMessageBeforeTheyHandOverTheNext) {
+    const int far_socket = ends.second.number();
+    const auto far = local_link(loop, std::move(ends.second));
+    std::vector<int> unread_bytes;
+    near->start({[&](ByteView /*message*/) {
+        ASSERT_EQ(ioctl(far_socket, FIONREAD, &unread_bytes.emplace_back()), 0);
+        near->send(Message{1});
+        std::this_thread::sleep_for(1ms);
+    }});
+    for (int i = 0; i < 3; ++i) far->send(Message{1});
+    ASSERT_TRUE(loop.run_until([&] { return unread_bytes.size() == 3; }, patience));
+    EXPECT_EQ(unread_bytes, (std::vector{0, 5, 10}));
+}
+
 TEST_F(Links, GoOnWithTheNextMessageAfterAHandlerHasThrown) {
     const auto far = local_link(loop, std::move(ends.second));
     const auto messages = random_messages(4, 100);
@@ -97,7 +116,7 @@ TEST_F(Links, MayBeDestroyedByTheirOwnHandler) {
 
 TEST_F(Links, KeepTheirOrderThroughThreadsWhoseRingsOverflow) {
     LinkThreads threads(1);
-    std::unique_ptr<Link> echo = threads.adopt(std::move(ends.second));
+    std::unique_ptr<Link> echo = threads.adopt(local_connection(std::move(ends.second)));
     bool echo_closed = false;
     echo->start(
         {[&](ByteView message) { echo->send(message); }, [&](const std::string& /*reason*/) { echo_closed = true; }});
@@ -123,6 +142,34 @@ TEST(Dialer, FindsALateListenerBehindALongPathAndReturnsAfterABreak) {
     const auto listener = listen_local(loop, path, [](Descriptor /*closed at once*/) {});
     ASSERT_TRUE(loop.run_until([&] { return opened == 2; }, patience));
     EXPECT_EQ(closed, 1);
+}
+
+TEST(Timer, ManyFireInTheOrderOfTheirLastTimesAndEachAfterWhatTheLastHasPosted) {
+    Loop loop;
+    Random random(1);
+    std::vector<int> happened;
+    std::deque<Timer> timers;
+    std::vector<MachineTime> times(200, MachineTime::max());
+    for (int i = 0; i < std::ssize(times); ++i) {
+        timers.emplace_back(loop, [&, i] {
+            happened.push_back(i);
+            loop.post([&] { happened.push_back(-1); });
+        });
+    }
+    const MachineTime past = machine_now() - 1s;
+    for (int step = 0; step < 2000; ++step) {
+        const std::size_t i = random.below(200);
+        times[i] = random.below(4) == 0 ? MachineTime::max() : past + Duration(random.below(200) * 200 + i);
+        timers[i].set(times[i]);
+    }
+    std::map<MachineTime, int> in_order;
+    for (int i = 0; i < std::ssize(times); ++i) in_order[times[i]] = i;
+    in_order.erase(MachineTime::max());
+    std::vector<int> expected;
+    for (const auto& [time, i] : in_order) expected.insert(expected.end(), {i, -1});
+    ASSERT_TRUE(loop.run_until([&] { return happened.size() == expected.size(); }, patience));
+    loop.poll();
+    EXPECT_EQ(happened, expected);
 }
 
 TEST(Timer, FiresOnceAtTheLastTimeSetAndNeverEarly) {

@@ -3,7 +3,10 @@
 #include <gmock/gmock.h>
 
 #include <future>
+#include <set>
 #include <thread>
+
+#include "punctual/net/link_threads.hpp"
 
 namespace punctual::net {
 namespace {
@@ -40,6 +43,38 @@ protected:
 
 TEST_F(Tls, TellsTheListenerWhoCalls) {
     EXPECT_EQ(call(issue(authority, gateway), issue(authority, reader)).seen_by_listener, reader);
+}
+
+TEST_F(Tls, TurnsNoneOfAnExpectedCrowdAwayAndServesItOnOtherThreads) {
+    constexpr std::size_t crowd = 300;
+    LinkThreads threads(1);
+    std::vector<std::unique_ptr<Link>> links;
+    std::set<std::thread::id> serving;
+    const auto listening =
+        listen_tls_for_crowd(loop, issue(authority, gateway), port.endpoint(), crowd, [&](const Connection& call) {
+            const auto link_on = [&serving, call](Loop& own) {
+                serving.insert(std::this_thread::get_id());
+                return call.link_on(own);
+            };
+            Link& echo = *links.emplace_back(threads.adopt({call.peer, link_on}));
+            EXPECT_EQ(echo.peer(), reader);
+            echo.start({[&echo](ByteView message) { echo.send(message); }, [](const std::string& /*reason*/) {}});
+        });
+    const Ticker polling(loop, 1ms, [&] { threads.poll(); });
+    std::size_t echoes = 0;
+    std::size_t failures = 0;
+    const auto greet = [&](std::unique_ptr<Link> made, const std::string& /*failure*/) {
+        if (!made) return void(++failures);
+        made->start({[&](ByteView /*message*/) { ++echoes; }, [&](const std::string& /*reason*/) { ++failures; }});
+        links.emplace_back(std::move(made))->send({});
+    };
+    const Connector connector = tls_connector(loop, issue(authority, reader), port.endpoint(), gateway);
+    std::vector<std::unique_ptr<Pending>> attempts;
+    while (attempts.size() < crowd) attempts.push_back(connector(greet));
+    ASSERT_TRUE(loop.run_until([&] { return echoes + failures == crowd; }, 120s));
+    EXPECT_EQ(failures, 0);
+    EXPECT_EQ(serving.size(), 1);
+    EXPECT_FALSE(serving.contains(std::this_thread::get_id()));
 }
 
 TEST_F(Tls, LetsACommanderInAheadOfTheReadersThatCalledBeforeIt) {

@@ -8,7 +8,7 @@
 #include "punctual/cli/shared_options.hpp"
 #include "punctual/live/bench/air_process.hpp"
 #include "punctual/live/bench/controller_process.hpp"
-#include "punctual/live/bench/device_process.hpp"
+#include "punctual/live/bench/lone_devices.hpp"
 #include "punctual/live/bench/running_radio.hpp"
 #include "punctual/live/gateway/gateway_process.hpp"
 
@@ -34,7 +34,7 @@ class AirCommand final : public PlantPart {
 public:
     void declare(Arguments& arguments) override {
         declare_plant(arguments, "The air's folder, from `punctual provision`");
-        arguments.add("--threads", threads_, "Threads that serve the local socket, a core each").between(0, 64);
+        arguments.add("--threads", threads_, "Threads that serve the hosts' links, a core each").between(0, 64);
         arguments
             .add(std::string(live::radio_option), radio_,
                  "For `run`: the settings that it began with, in place of the plant's files")
@@ -126,8 +126,7 @@ public:
         for (const live::Path& file : files) {
             if (!exists(file)) throw BadInput(fmt::format("{}: no such device", file.string()));
         }
-        net::Loop loop;
-        live::run_devices(loop, {files.begin(), files.end()}, client::air_connector(loop, access));
+        live::run_devices({files.begin(), files.end()}, access);
         return ExitStatus::ok;
     }
 

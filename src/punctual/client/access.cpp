@@ -6,6 +6,7 @@
 
 #include "punctual/net/credential_file.hpp"
 #include "punctual/net/tls.hpp"
+#include "punctual/net/trunk.hpp"
 #include "punctual/plant/complex.hpp"
 #include "punctual/plant/toml_section.hpp"
 #include "punctual/plant/unreadable_file.hpp"
@@ -97,8 +98,10 @@ net::Connector gateway_connector(net::Loop& loop, const Access& access, const st
 
 net::Connector air_connector(net::Loop& loop, const Access& access) {
     if (!access.addresses.air) throw BadInput(fmt::format("{} has no address for the air", addresses_file));
-    return net::tls_connector(loop, access.credential, *access.addresses.air,
-                              {std::string(air_name), net::Rights::air});
+    const net::Connector air =
+        net::tls_connector(loop, access.credential, *access.addresses.air, {std::string(air_name), net::Rights::air});
+    const bool hosts_devices = net::facts_of(access.credential).holder.rights == net::Rights::device_host;
+    return hosts_devices ? net::trunk_connector(loop, air) : air;
 }
 
 }  // namespace punctual::client

@@ -42,7 +42,7 @@ void require_command_right(const Access& access);
 
 net::Connector gateway_connector(net::Loop& loop, const Access& access, const std::string& gateway,
                                  net::Handshake handshake = net::Handshake::at_once);
-/// Throws BadInput if the addresses have none for the air.
+/// All devices that are given one connector share one link. Throws BadInput if the addresses have none for the air.
 net::Connector air_connector(net::Loop& loop, const Access& access);
 
 }  // namespace punctual::client

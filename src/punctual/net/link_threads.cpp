@@ -6,16 +6,14 @@
 #include <thread>
 #include <unordered_map>
 
-#include "punctual/net/local_socket.hpp"
-
 namespace punctual::net {
 namespace {
 
 struct Parcel {
     enum class Kind : std::uint8_t { open, message, close };
     Kind kind = Kind::message;
-    int socket = -1;
     std::uint64_t link = 0;
+    std::shared_ptr<Connection> to_open;
     /// Any frame fits without the heap, but a table of windows may not.
     boost::container::small_vector<std::uint8_t, 216> bytes;
 };
@@ -60,7 +58,7 @@ private:
     }
 
     void take(const Parcel& parcel) {
-        if (parcel.kind == Parcel::Kind::open) return open(parcel.link, Descriptor(parcel.socket));
+        if (parcel.kind == Parcel::Kind::open) return open(parcel.link, *parcel.to_open);
         const auto found = links_.find(parcel.link);
         if (found == links_.end()) return;
         if (parcel.kind == Parcel::Kind::message) return found->second->send(view(parcel.bytes));
@@ -68,7 +66,7 @@ private:
         links_.erase(found);
     }
 
-    void open(std::uint64_t id, Descriptor socket) {
+    void open(std::uint64_t id, const Connection& connection) {
         const auto close = [this, id](const std::string& /*reason*/) {
             inward.push({.kind = Parcel::Kind::close, .link = id});
             links_.erase(id);
@@ -76,7 +74,7 @@ private:
         const auto pass_on = [this, id](ByteView message) {
             inward.push({.link = id, .bytes = {message.begin(), message.end()}});
         };
-        (links_[id] = local_link(loop_, std::move(socket)))->start({pass_on, close});
+        (links_[id] = connection.link_on(loop_))->start({pass_on, close});
     }
 
     Loop loop_;
@@ -86,7 +84,11 @@ private:
 
 class LinkThreads::Stub final : public Link {
 public:
-    Stub(Worker& worker, std::uint64_t id, Descriptor socket) : worker_(worker), id_(id), socket_(std::move(socket)) {}
+    Stub(Worker& worker, std::uint64_t id, Connection connection)
+        : worker_(worker),
+          id_(id),
+          peer_(connection.peer),
+          unopened_(std::make_shared<Connection>(std::move(connection))) {}
     Stub(const Stub&) = delete;
     Stub& operator=(const Stub&) = delete;
 
@@ -97,7 +99,7 @@ public:
 
     void start(Handlers handlers) override {
         worker_.handlers[id_] = std::make_shared<Handlers>(std::move(handlers));
-        worker_.outward.push({.kind = Parcel::Kind::open, .socket = socket_.release(), .link = id_});
+        worker_.outward.push({.kind = Parcel::Kind::open, .link = id_, .to_open = std::move(unopened_)});
     }
 
     void send(ByteView message) override {
@@ -106,12 +108,13 @@ public:
 
     void flush() override {}
     [[nodiscard]] std::size_t backlog() const override { return 0; }
-    [[nodiscard]] std::optional<Identity> peer() const override { return std::nullopt; }
+    [[nodiscard]] std::optional<Identity> peer() const override { return peer_; }
 
 private:
     Worker& worker_;
     std::uint64_t id_;
-    Descriptor socket_;
+    std::optional<Identity> peer_;
+    std::shared_ptr<Connection> unopened_;
 };
 
 LinkThreads::LinkThreads(std::size_t count) {
@@ -120,9 +123,9 @@ LinkThreads::LinkThreads(std::size_t count) {
 
 LinkThreads::~LinkThreads() = default;
 
-std::unique_ptr<Link> LinkThreads::adopt(Descriptor socket) {
+std::unique_ptr<Link> LinkThreads::adopt(Connection connection) {
     ++adopted_;
-    return std::make_unique<Stub>(*workers_[adopted_ % workers_.size()], adopted_, std::move(socket));
+    return std::make_unique<Stub>(*workers_[adopted_ % workers_.size()], adopted_, std::move(connection));
 }
 
 void LinkThreads::poll() {

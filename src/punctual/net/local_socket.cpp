@@ -69,6 +69,12 @@ std::unique_ptr<Link> local_link(Loop& loop, Descriptor socket) {
         std::make_shared<Protocol::socket>(loop.context(), Protocol(), socket.release()));
 }
 
+Connection local_connection(Descriptor socket) {
+    return {.link_on = [kept = std::make_shared<Descriptor>(std::move(socket))](Loop& loop) {
+        return local_link(loop, std::move(*kept));
+    }};
+}
+
 std::pair<Descriptor, Descriptor> socket_pair() {
     std::array<int, 2> ends{};
     require_success(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) == 0, "socketpair");

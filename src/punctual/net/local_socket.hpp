@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "punctual/net/connection.hpp"
 #include "punctual/net/files.hpp"
 #include "punctual/net/link.hpp"
 #include "punctual/net/loop.hpp"
@@ -15,6 +16,7 @@ std::unique_ptr<Pending> listen_local(Loop& loop, const std::filesystem::path& p
 Connector local_connector(Loop& loop, const std::filesystem::path& path);
 /// Makes a link of a connected Unix stream socket.
 std::unique_ptr<Link> local_link(Loop& loop, Descriptor socket);
+Connection local_connection(Descriptor socket);
 std::pair<Descriptor, Descriptor> socket_pair();
 
 }  // namespace punctual::net

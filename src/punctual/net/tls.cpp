@@ -12,6 +12,7 @@
 
 #include "punctual/net/acceptor.hpp"
 #include "punctual/net/address_ranges.hpp"
+#include "punctual/net/files.hpp"
 #include "punctual/net/host_addresses.hpp"
 #include "punctual/net/machine_clock.hpp"
 #include "punctual/net/openssl.hpp"
@@ -25,8 +26,9 @@ using asio::ip::tcp;
 using Stream = TlsStream;
 using Session = std::unique_ptr<SSL, Release<SSL_free>>;
 
-/// Beyond this, the oldest unfinished handshake makes room, so strangers can't use up the descriptors.
-constexpr std::size_t max_handshakes = 256;
+/// With this many more than the listener expects, the oldest unfinished handshake makes room, so strangers can't use up
+/// the descriptors.
+constexpr std::size_t spare_handshakes = 256;
 /// How long an address may take to connect while another is still to be tried. The last has the rest of the attempt.
 constexpr Duration address_limit = 500ms;
 /// A list of one ALPN name. A drill offers it when it calls, and takes it when it is called.
@@ -157,11 +159,13 @@ std::string why_refused(const SSL* session) {
 /// steps.
 class Listener final : public Pending {
 public:
-    Listener(Loop& loop, const Credential& credential, const tcp::endpoint& endpoint, OnTlsAccept on_accept,
-             OnTlsRefusal on_refusal)
+    Listener(Loop& loop, const Credential& credential, const tcp::endpoint& endpoint, std::size_t crowd,
+             std::function<void(Connection)> on_connection, OnTlsRefusal on_refusal)
         : loop_(loop),
           maker_(credential),
-          on_accept_(std::move(on_accept)),
+          protocol_(endpoint.protocol()),
+          max_handshakes_(crowd + spare_handshakes),
+          on_connection_(std::move(on_connection)),
           on_refusal_(std::move(on_refusal)),
           acceptor_(loop, endpoint, [this](tcp::socket socket) { greet(std::move(socket)); }) {}
 
@@ -180,7 +184,7 @@ private:
     using CallerPtr = std::shared_ptr<Caller>;
 
     void greet(tcp::socket socket) {
-        if (callers_.size() == max_handshakes) callers_.pop_front();
+        if (callers_.size() == max_handshakes_) callers_.pop_front();
         tune(socket);
         std::error_code ignored;  // A socket that has closed fails at its first read.
         socket.non_blocking(true, ignored);
@@ -239,13 +243,24 @@ private:
         callers_.remove(caller);
         if (on_refusal_ && !caller->refusal.empty()) on_refusal_(caller->address, caller->refusal);
         if (caller->outcome != SSL_ERROR_NONE) return;
-        const auto stream = std::make_shared<Stream>(std::move(caller->socket), caller->session.release());
-        on_accept_(tls_link(stream, caller->shown));
+        on_connection_(connection_of(*caller));
+    }
+
+    Connection connection_of(Caller& caller) const {
+        const Identity peer = identity_of(SSL_get0_peer_certificate(caller.session.get()));
+        const auto parts =
+            std::make_shared<std::pair<Descriptor, Session>>(caller.socket.release(), std::move(caller.session));
+        return {peer, [parts, protocol = protocol_, shown = caller.shown](Loop& loop) {
+                    tcp::socket socket(loop.context(), protocol, parts->first.release());
+                    return tls_link(std::make_shared<Stream>(std::move(socket), parts->second.release()), shown);
+                }};
     }
 
     Loop& loop_;
     SessionMaker maker_;
-    OnTlsAccept on_accept_;
+    tcp protocol_;
+    std::size_t max_handshakes_;
+    std::function<void(Connection)> on_connection_;
     OnTlsRefusal on_refusal_;
     std::list<CallerPtr> callers_;  ///< Those whose handshakes have yet to end, oldest first.
     bool turn_is_taken_ = false;
@@ -389,9 +404,18 @@ private:
 
 std::unique_ptr<Pending> listen_tls(Loop& loop, const Credential& credential, const Endpoint& endpoint,
                                     OnTlsAccept on_accept, OnTlsRefusal on_refusal) {
+    const auto serve_here = [&loop, on_accept = std::move(on_accept)](const Connection& connection) {
+        on_accept(connection.link_on(loop));
+    };
+    return listen_tls_for_crowd(loop, credential, endpoint, 0, serve_here, std::move(on_refusal));
+}
+
+std::unique_ptr<Pending> listen_tls_for_crowd(Loop& loop, const Credential& credential, const Endpoint& endpoint,
+                                              std::size_t crowd, std::function<void(Connection)> on_connection,
+                                              OnTlsRefusal on_refusal) {
     try {
-        return std::make_unique<Listener>(loop, credential, HostAddresses::to_listen_on(endpoint), std::move(on_accept),
-                                          std::move(on_refusal));
+        return std::make_unique<Listener>(loop, credential, HostAddresses::to_listen_on(endpoint), crowd,
+                                          std::move(on_connection), std::move(on_refusal));
     } catch (const std::system_error& error) {
         throw std::runtime_error(fmt::format("cannot listen on {}: {}", to_string(endpoint), error.code().message()));
     }

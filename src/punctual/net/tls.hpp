@@ -1,5 +1,6 @@
 #pragma once
 
+#include "punctual/net/connection.hpp"
 #include "punctual/net/credential.hpp"
 #include "punctual/net/endpoint.hpp"
 #include "punctual/net/link.hpp"
@@ -28,6 +29,11 @@ enum class Handshake : std::uint8_t {
 /// Throws std::runtime_error if it can't listen there.
 std::unique_ptr<Pending> listen_tls(Loop& loop, const Credential& credential, const Endpoint& endpoint,
                                     OnTlsAccept on_accept, OnTlsRefusal on_refusal = {});
+
+/// As `listen_tls`, for an owner that chooses each link's loop, and expects up to `crowd` calls at once.
+std::unique_ptr<Pending> listen_tls_for_crowd(Loop& loop, const Credential& credential, const Endpoint& endpoint,
+                                              std::size_t crowd, std::function<void(Connection)> on_connection,
+                                              OnTlsRefusal on_refusal = {});
 
 /// Connects only to a peer that proves to have the name and rights of `expected`. Another that answers accepts no link.
 Connector tls_connector(Loop& loop, const Credential& credential, const Endpoint& endpoint, const Identity& expected,

@@ -13,6 +13,7 @@
 #include "punctual/net/link_threads.hpp"
 #include "punctual/net/local_socket.hpp"
 #include "punctual/net/tls.hpp"
+#include "punctual/net/trunk.hpp"
 #include "punctual/wire/administration.hpp"
 
 namespace punctual::live {
@@ -78,22 +79,27 @@ void run_air(const Path& folder, Plant plant, const Scenario& scenario, std::opt
     const bool may_change = scenario.events.empty() || !supervisor.has_supervisor();
     if (may_change) plant.radio.hardware.channels = Hardware{}.channels;
     AirServer server(loop, plant, scenario);
+    net::Switchboard switchboard(loop, [&](std::unique_ptr<net::Link> host) { server.accept(std::move(host)); });
     const auto start = supervisor.await_start();
     const net::MachineTime zero = start ? start->zero : net::machine_now();
 
     std::optional<Spinner> spinner;
     if (thread_count > 0) spinner.emplace(loop, server, threads.emplace(thread_count));
     server.start(zero, spinner.has_value());
+    const auto take_host = [&](net::Connection host) {
+        switchboard.accept(threads ? threads->adopt(std::move(host)) : host.link_on(loop));
+    };
     std::unique_ptr<net::Link> administrator;
-    const auto remote = net::listen_tls(loop, access.credential, access.addresses.air.value_or(net::Endpoint{}),
-                                        [&](std::unique_ptr<net::Link> link) {
-                                            if (link->peer().value().rights != net::Rights::authority)
-                                                return server.accept(std::move(link));
-                                            administrator = std::move(link);
-                                            tell_certificates(*administrator, *access.credential.file);
-                                        });
+    const auto remote =
+        net::listen_tls_for_crowd(loop, access.credential, access.addresses.air.value_or(net::Endpoint{}),
+                                  plant.directory.devices.size(), [&](net::Connection caller) {
+                                      if (caller.peer.value().rights != net::Rights::authority)
+                                          return take_host(std::move(caller));
+                                      administrator = caller.link_on(loop);
+                                      tell_certificates(*administrator, *access.credential.file);
+                                  });
     const auto local = net::listen_local(loop, folder / air_socket_file, [&](net::Descriptor socket) {
-        server.accept(threads ? threads->adopt(std::move(socket)) : net::local_link(loop, std::move(socket)));
+        take_host(net::local_connection(std::move(socket)));
     });
 
     std::optional<AirBuilder> builder;

@@ -10,6 +10,7 @@
 #include "punctual/live/process/simulated_crystal.hpp"
 #include "punctual/live/process/supervisor_link.hpp"
 #include "punctual/net/local_socket.hpp"
+#include "punctual/net/trunk.hpp"
 #include "punctual/record/journal.hpp"
 #include "punctual/scenario/device_application.hpp"
 
@@ -71,7 +72,7 @@ void run_supervised_devices(const StateFolder& state, const std::vector<std::str
             journals.emplace_back(state.journals(), std::to_string(number(setups.back().device.address)));
     }
     const Start start = supervisor.await_start().value();
-    const net::Connector air = net::local_connector(loop, state.air() / air_socket_file);
+    const net::Connector air = net::trunk_connector(loop, net::local_connector(loop, state.air() / air_socket_file));
 
     std::list<SimulatedCrystal> clocks;
     std::list<PlainDevice> plain;
@@ -91,25 +92,6 @@ void run_supervised_devices(const StateFolder& state, const std::vector<std::str
         for (PlainDevice& each : plain) tally.host_delays += each.device()->take_radio_delays();
     };
     supervisor.serve({.on_reload = [&] { follow_setups(plain); }, .count = count, .tally_period = tally_period});
-}
-
-void run_devices(net::Loop& loop, const std::vector<Path>& setup_files, const net::Connector& air) {
-    SupervisorLink alone(loop);
-    std::list<PlainDevice> devices;
-    for (const Path& file : setup_files) {
-        const Path counter =
-            host::boot_counter_path(file.parent_path(), client::read_device_setup(file).device.address);
-        devices.emplace_back(loop, file, air, client::DeviceOptions{}, host::BootCounterFile(counter));
-    }
-    std::string last_trouble;
-    const auto look = [&](Tally& /*tally*/) {
-        follow_setups(devices);
-        std::string trouble;
-        for (PlainDevice& device : devices) trouble = std::max(trouble, device.device()->trouble());
-        if (trouble != last_trouble) alone.tell(Notice{trouble.empty() ? "every device has its radio" : trouble});
-        last_trouble = trouble;
-    };
-    alone.serve({.count = look});
 }
 
 }  // namespace punctual::live

@@ -27,6 +27,11 @@ Words with_plant(const std::string& name, const RunSettings& settings, const Sce
 
 }  // namespace
 
+std::size_t device_loops(std::size_t devices) {
+    constexpr std::size_t devices_per_loop = 200;
+    return std::min((devices + devices_per_loop - 1) / devices_per_loop, usable_cores());
+}
+
 /// The devices' names follow.
 Words device_command(const StateFolder& state) {
     return {this_program().replace_filename("punctual-device"), state.root};

@@ -9,6 +9,9 @@ namespace punctual::live {
 /// Every node has a process of its own in a plant of up to this many devices.
 inline constexpr std::size_t most_unshared_devices = 1200;
 
+/// Over how many loops to spread so many devices that share loops.
+std::size_t device_loops(std::size_t devices);
+
 /// For each node, whether `--without` names it. Throws BadInput for an unknown name.
 std::vector<bool> started_elsewhere(const RunSettings& settings, const Directory& directory);
 
