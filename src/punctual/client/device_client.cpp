@@ -7,6 +7,7 @@
 
 #include "punctual/client/background_write.hpp"
 #include "punctual/client/valve_guard.hpp"
+#include "punctual/core/cache_warmer.hpp"
 #include "punctual/core/fillings.hpp"
 #include "punctual/core/names.hpp"
 #include "punctual/host/bequest_file.hpp"
@@ -66,7 +67,8 @@ struct DeviceClient::Parts {
           bequest_file(setup_file.parent_path(), setup.device.address),
           inherited(bequest_file.take()),
           waker(loop, *options.clock,
-                {[this] { return device.next_wakeup(); }, [this](Instant now) { device.on_wakeup(now); }}),
+                {[this] { return device.next_wakeup(); }, [this](Instant now) { device.on_wakeup(now); },
+                 [this](Instant now) { warmer.warm_up(now, device); }}),
           radios(waker, std::move(radio), setup.device.address, 1, setup.hardware),
           device(options.clock->now(),
                  {{setup.device.address, setup.hardware, host::random_value<std::uint64_t>()},
@@ -146,6 +148,7 @@ struct DeviceClient::Parts {
     BootCounter& boot_counter;
     host::BequestFile bequest_file;
     host::BequestFile::Found inherited;
+    CacheWarmer<Instant> warmer;
     host::Waker waker;
     host::RemoteRadios radios;
     Device device;

@@ -8,7 +8,10 @@ const HostClock& machine_clock() {
 }
 
 Waker::Waker(net::Loop& loop, const HostClock& clock, Logic logic)
-    : loop_(loop), clock_(clock), logic_(std::move(logic)), timer_(loop, [this] { settle(); }) {}
+    : loop_(loop), clock_(clock), logic_(std::move(logic)), timer_(loop, [this] {
+          if (logic_.warm_up) logic_.warm_up(clock_.now());
+          settle();
+      }) {}
 
 void Waker::settle() {
     Instant next = logic_.next_wakeup();

@@ -38,6 +38,8 @@ public:
     struct Logic {
         std::function<Instant()> next_wakeup;
         std::function<void(Instant now)> on_wakeup;
+        /// If given, it comes before each call into the logic, to fetch the logic's state into the cache.
+        std::function<void(Instant now)> warm_up;
     };
 
     Waker(net::Loop& loop, const HostClock& clock, Logic logic);
@@ -65,7 +67,7 @@ public:
 private:
     template <class Call>
     void visit(const Call& call) {
-        ++depth_;
+        if (depth_++ == 0 && logic_.warm_up) logic_.warm_up(clock_.now());
         try {
             call(clock_.now());
         } catch (...) {

@@ -6,14 +6,6 @@
 #include "punctual/core/lineage.hpp"
 
 namespace punctual::sim {
-namespace {
-
-/// Even a large plant has too few events in this time to push a device's state out of the cache.
-constexpr Duration stays_warm = 300us;
-/// A device's tables seldom move but at a change of plan.
-constexpr Duration hot_memory_life = 2s;
-
-}  // namespace
 
 DeviceNode::DeviceNode(World& world, std::size_t index)
     : Station(world, index), values_from_(world.options.devices_lists) {
@@ -66,15 +58,9 @@ void DeviceNode::stop() {
 }
 
 void DeviceNode::warm_up() {
-    const TrueTime time = agenda().now();
-    if (!device_ || time < warmed_at_ + stays_warm) return;
-    warmed_at_ = time;
+    if (!device_) return;
     __builtin_prefetch(program_.get());
-    hot_.prefetch();
-    if (time < listed_at_ + hot_memory_life) return;
-    listed_at_ = time;
-    hot_.clear();
-    device_->list_hot_memory(hot_);
+    warmer_.warm_up(agenda().now(), *device_);
 }
 
 void DeviceNode::wake(Instant now) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "punctual/core/cache_warmer.hpp"
 #include "punctual/sim/station.hpp"
 
 namespace punctual::sim {
@@ -36,9 +37,7 @@ private:
     void wake(Instant now) override;
     [[nodiscard]] Instant next_wakeup() const override;
 
-    TrueTime warmed_at_;
-    TrueTime listed_at_;  ///< When `hot_` was made.
-    HotMemory hot_;
+    CacheWarmer<TrueTime> warmer_;
     std::unique_ptr<DeviceProgram> program_;
     std::optional<Device> device_;
     PlantKeys keys_;
