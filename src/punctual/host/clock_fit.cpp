@@ -37,9 +37,10 @@ void ClockFit::add(Instant sent, Instant there, Instant answered) {
     covariance_ = (1 - share) * (covariance_ + share * time * offset);
 }
 
+double ClockFit::drift() const { return covariance_ / (time_variance_ + least_time_variance); }
+
 Instant ClockFit::there(Instant here) const {
-    const double slope = covariance_ / (time_variance_ + least_time_variance);
-    return here + first_offset_ + Duration(std::llround(mean_offset_ + slope * (in_us(here - origin_) - mean_time_)));
+    return here + first_offset_ + Duration(std::llround(mean_offset_ + drift() * (in_us(here - origin_) - mean_time_)));
 }
 
 }  // namespace punctual::host

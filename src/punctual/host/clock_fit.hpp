@@ -14,6 +14,8 @@ public:
     void add(Instant sent, Instant there, Instant answered);
     /// Needs one round trip.
     [[nodiscard]] Instant there(Instant here) const;
+    /// The share by which the other clock runs faster.
+    [[nodiscard]] double drift() const;
 
 private:
     /// The first sample. The others are measured from it, in microseconds.

@@ -8,10 +8,13 @@ namespace punctual::host {
 namespace {
 
 /// A host is busiest as it starts, and a round trip that was held up puts its slots off by half the delay. So a new
-/// link's beats come this close together, and each gap is half as long again as the last, up to `beat_period`.
+/// link's beats come this close together, and each gap is half as long again as the last, up to `beat_period`. Each is
+/// then drawn out by up to as much again.
 constexpr Duration first_beat_gap = 1ms;
-/// They take about 70 ms, and one of them has then had a quick round trip.
+/// They take about 110 ms, and one of them has then had a quick round trip.
 constexpr int beats_to_know_a_clock = 10;
+/// A table is loaded again when it is further off than this, which is a twentieth of a planned window's guard.
+constexpr Duration table_tolerance = 4us;
 
 }  // namespace
 
@@ -49,9 +52,12 @@ public:
         again(key_, ack_, overhearing_, group_, listen_, table_, measuring_, transmission_, cancel_);
     }
 
-    /// A table runs on the radio's clock, which drifts from the host's, so each new reading of that clock moves it.
+    /// A table runs on the radio's clock, which drifts from the host's, so a new reading of that clock may move it.
     void realign_table() {
-        if (table_ && !table_->windows.empty()) forward(*table_);
+        if (!table_ || table_->windows.empty()) return;
+        const Instant wanted = on_radio_clock(*table_).from;
+        const Instant loaded = loaded_.period_start(loaded_.period_at(wanted + table_tolerance));
+        if (!owner_.centres_times_ || std::chrono::abs(wanted - loaded) > table_tolerance) forward(*table_);
     }
 
     /// Whether a transmission was under way.
@@ -69,6 +75,20 @@ private:
         if (owner_.usable_) forward(command);
     }
 
+    /// The table's start and period, without its windows.
+    [[nodiscard]] WindowTable on_radio_clock(const WindowTable& table) const {
+        const HostClock& clock = owner_.waker_.clock();
+        if (clock.shared_with_radio() || table.period <= 0ns) return {table.from, table.period};
+        // Only recent instants translate well. The last period is kept, since its window may be under way.
+        const Instant from = table.period_start(std::max<std::int64_t>(table.period_at(clock.now()) - 1, 0));
+        const double drift = owner_.centres_times_ ? owner_.radio_clock_fit_.drift() : 0;
+        const auto longer = std::chrono::round<std::chrono::nanoseconds>(table.period * drift);
+        return {owner_.on_radio_clock(from),
+                std::clamp<std::chrono::nanoseconds>(
+                    table.period + longer, std::min<std::chrono::nanoseconds>(table.period, shortest_table_period),
+                    std::max<std::chrono::nanoseconds>(table.period, furthest_order))};
+    }
+
     template <class Command>
     void forward(Command command) {
         if constexpr (std::is_same_v<Command, Transmission>) {
@@ -77,11 +97,9 @@ private:
         } else if constexpr (std::is_same_v<Command, ReceiveWindow>) {
             command.from = owner_.on_radio_clock(command.from);
         } else if constexpr (std::is_same_v<Command, WindowTable>) {
-            if (!owner_.waker_.clock().shared_with_radio() && command.period > 0ns) {
-                // Only recent instants translate well. The last period is kept, since its window may be under way.
-                const std::int64_t current = command.period_at(owner_.waker_.clock().now());
-                command.from = owner_.on_radio_clock(command.period_start(std::max<std::int64_t>(current - 1, 0)));
-            }
+            loaded_ = on_radio_clock(command);
+            command.from = loaded_.from;
+            command.period = loaded_.period;
         }
         send<ToRadio>(*owner_.dialer_.link(), RadioCommand{index_, std::move(command)});
     }
@@ -94,6 +112,7 @@ private:
     std::optional<LoadAck> ack_;
     std::optional<LoadKey> key_;
     std::optional<WindowTable> table_;
+    WindowTable loaded_;  ///< The start and period that the radio was last given for it.
     std::optional<MeasureEnergy> measuring_;
     std::optional<Transmission> transmission_;
     std::optional<Cancel> cancel_;
@@ -104,6 +123,7 @@ RemoteRadios::RemoteRadios(Waker& waker, net::Connector connector, Address addre
     : waker_(waker),
       address_(address),
       drift_ppm_(drift_allowance_ppm(hardware.clock_ppm)),
+      random_(number(address)),
       beat_timer_(waker.loop(), [this] { send_beat(); }),
       dialer_(waker.loop(), std::move(connector),
               {[this] { on_open(); }, [this](ByteView bytes) { on_message(bytes); }, [this] { on_close(); }}) {
@@ -155,7 +175,10 @@ void RemoteRadios::on_open() {
 
 void RemoteRadios::send_beat() {
     send<ToRadio>(*dialer_.link(), radio_clock_.beat(waker_.clock().now()));
-    beat_timer_.set_after(std::exchange(beat_gap_, std::min(beat_gap_ * 3 / 2, beat_period)));
+    // The devices of one process link at the same moment. In step, their beats would wait for each other, which spoils
+    // every round trip, and would hold up their frames.
+    const Duration gap = std::exchange(beat_gap_, std::min(beat_gap_ * 3 / 2, beat_period));
+    beat_timer_.set_after(random_.between(gap, 2 * gap));
 }
 
 void RemoteRadios::begin() {

@@ -3,6 +3,7 @@
 #include <utility>
 #include <vector>
 
+#include "punctual/core/random.hpp"
 #include "punctual/host/clock_fit.hpp"
 #include "punctual/host/delays.hpp"
 #include "punctual/host/host_clock.hpp"
@@ -66,6 +67,7 @@ private:
     Waker& waker_;
     Address address_;
     double drift_ppm_;
+    Random random_;
     RadioHost* host_ = nullptr;
     std::function<void(bool up)> on_link_ = [](bool /*up*/) {};
     std::vector<std::unique_ptr<Proxy>> proxies_;

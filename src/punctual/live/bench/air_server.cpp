@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <bitset>
 #include <boost/container/flat_map.hpp>
 
 #include "punctual/core/overloaded.hpp"
@@ -38,7 +39,9 @@ struct AirServer::Host {
     std::optional<PeerClock> clock;
     bool beaten = false;
     bool paused = false;
-    /// For a new model: by radio and kind, each setting and each command that has yet to be answered.
+    /// For a new model: which radios have yet to answer a transmission, and by radio and kind, each setting and each
+    /// other command that has yet to be answered.
+    std::bitset<256> transmitting;
     boost::container::flat_map<std::pair<std::size_t, std::size_t>, host::RadioCommand> standing;
     std::optional<net::Timer> silence;
 };
@@ -91,13 +94,11 @@ void AirServer::carry_over(Host& host) {
     const std::size_t device = host.device.value();
     air().set_power(device, true);
     air().set_paused(device, host.paused);
-    for (const auto& [key, command] : std::exchange(host.standing, {})) {
-        if (!std::holds_alternative<Transmission>(command.what)) {
-            obey(host, command);
-            continue;
-        }
+    for (const auto& [key, command] : std::exchange(host.standing, {})) obey(host, command);
+    for (std::size_t radio = 0; radio < host.transmitting.size(); ++radio) {
+        if (!host.transmitting[radio]) continue;
         // Its frame may have been on the air already, and a second one would reuse the nonce.
-        tell(air().now(), {device, command.radio},
+        tell(air().now(), {device, radio},
              TransmitResult{.outcome = TransmitResult::Outcome::no_ack,
                             .transmissions = 1,
                             .started_at = air().clock(device).local(air().now())});
@@ -207,7 +208,10 @@ void AirServer::obey(Host& host, const host::RadioCommand& command) {
                           [&](const ReceiveWindow& window) { radio.open_window(window); },
                           [&](const WindowTable& table) { radio.load_windows(table); }},
                command.what);
-    if (!std::holds_alternative<host::Cancel>(command.what) && !std::holds_alternative<ReceiveWindow>(command.what)) {
+    if (std::holds_alternative<Transmission>(command.what)) {
+        host.transmitting.set(command.radio);
+    } else if (!std::holds_alternative<host::Cancel>(command.what) &&
+               !std::holds_alternative<ReceiveWindow>(command.what)) {
         host.standing[{command.radio, command.what.index()}] = command;
     }
 }
@@ -228,7 +232,7 @@ template <class Event>
 void AirServer::tell(TrueTime at, RadioPlace place, Event event) {
     Host* host = attached_[place.device];
     if (host == nullptr) return;
-    if constexpr (std::is_same_v<Event, TransmitResult>) host->standing.erase({place.radio, kind_of<Transmission>()});
+    if constexpr (std::is_same_v<Event, TransmitResult>) host->transmitting.reset(place.radio);
     if constexpr (std::is_same_v<Event, host::Energy>)
         host->standing.erase({place.radio, kind_of<host::MeasureEnergy>()});
     Instant happened = air().clock(place.device).local(at);
