@@ -199,7 +199,8 @@ Instant EpochSearch::run_candidate(Instant now) {
         const Duration wait = mapping.to_network(now) < timetable.survey_end() ? timetable.round() : cycle;
         candidate_->call_at = now + state_.random.between(wait / 4, wait);
     }
-    const Instant moves_at = mapping.to_local(timetable.home({}, 1, mapping.to_network(now)).until) + 1us;
+    const Instant moves_at =
+        mapping.to_local(timetable.home({candidate_->sender}, 1, mapping.to_network(now)).until) + 1us;
     if (now < *candidate_->call_at) return std::min(*candidate_->call_at, moves_at);
     if (!caller_.is_free()) return moves_at;
     if (candidate_->calls == candidate_calls) {
