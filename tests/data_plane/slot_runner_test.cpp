@@ -52,5 +52,18 @@ TEST(SlotRunners, OrderMuchEarlierForAHostThatIsOftenLateButNotForRareStalls) {
     EXPECT_LT(lead_after_refusals(50), 600us);
 }
 
+TEST(SlotRunners, AllowForAJitteryHostsWorstWakeupsBeforeItMissesAnOrderButNotForAStall) {
+    const auto lead_after = [](Duration one_in_a_hundred) {
+        const Timing timing{Hardware{}};
+        SlotRunner runner(1, timing);
+        for (int i = 1; i < 1000; ++i) runner.on_wakeup({}, i % 100 == 0 ? one_in_a_hundred : 50us);
+        return runner.free_from({}, 0) - Instant() - timing.turn;
+    };
+    EXPECT_LT(lead_after(50us), 100us);
+    EXPECT_GT(lead_after(500us), 400us);
+    EXPECT_LT(lead_after(2ms), 700us);
+    EXPECT_LT(lead_after(20ms), 100us);
+}
+
 }  // namespace
 }  // namespace punctual::mesh

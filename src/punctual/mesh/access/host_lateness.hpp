@@ -10,12 +10,15 @@ namespace punctual::mesh {
 /// long an order then takes, it learns only from those that come too late.
 class HostLateness {
 public:
-    void on_wakeup(Duration late) { waking_ = std::clamp(waking_ + (late > waking_ ? rise : -fall), 0us, most); }
+    void on_wakeup(Duration late) {
+        waking_ = std::clamp(waking_ + (late > waking_ ? rise : -fall), 0us, most);
+        if (late <= most) worst_ = std::clamp(std::max(late, worst_ - fading), 0us, harmless);
+    }
     void on_missed_order() { ordering_ = std::min(ordering_ + miss, most); }
     void on_timely_order() { ordering_ -= std::min(ordering_, relief); }
     void forget(Duration elapsed) { ordering_ -= std::min(ordering_, scaled(elapsed, forgetting)); }
 
-    [[nodiscard]] Duration allowance() const { return std::min(waking_ + ordering_, most); }
+    [[nodiscard]] Duration allowance() const { return std::clamp(waking_ + ordering_, worst_, most); }
     [[nodiscard]] bool wakes_late() const { return waking_ > 0us; }
 
 private:
@@ -27,11 +30,16 @@ private:
     static constexpr Duration miss = 250us;
     static constexpr Duration relief = 8us;
     static constexpr double forgetting = 50e-6;
+    /// A relay's slot leaves it this much more lead, and still time to hear its child's frame first. So up to here a
+    /// host allows for the worst of its last few hundred wake-ups, without waiting to miss orders.
+    static constexpr Duration harmless = 650us;
+    static constexpr Duration fading = 1us;
     /// A host that is later than this is frozen, and a longer lead would only delay its messages.
     static constexpr Duration most = 3ms;
 
     Duration waking_{};
     Duration ordering_{};
+    Duration worst_{};
 };
 
 }  // namespace punctual::mesh
