@@ -305,6 +305,43 @@ TEST_F(RemoteAir, LeavesRadiosWithTheirHostUntilTheNextHasReadTheirClockAndTakes
     EXPECT_TRUE(send_to(next, 1));
 }
 
+TEST_F(RemoteAir, SlowsAHostWhoseOrdersKeepComingLateUntilOneIsInTime) {
+    Node late(loop, device_host, 0, 0h);
+    attach(late, late);
+    const auto time_to_answer = [&](std::optional<Instant> at) {
+        const net::MachineTime began = net::machine_now();
+        Transmission timed = frame(0, broadcast);
+        timed.at = at;
+        late.results.clear();
+        late.radio().transmit(timed);
+        EXPECT_TRUE(loop.run_until([&] { return !late.results.empty(); }, patience));
+        EXPECT_EQ(late.results.at(0).outcome, at ? Outcome::too_late : Outcome::sent);
+        return net::machine_now() - began;
+    };
+    for (int i = 0; i < 6; ++i) time_to_answer(late.clock.now() - 1s);
+    EXPECT_GE(time_to_answer(late.clock.now() - 1s), 128ms);
+    // A busy machine may spoil any number of tries.
+    bool is_prompt = false;
+    for (const auto end = net::machine_now() + patience; !is_prompt && net::machine_now() < end;) {
+        time_to_answer(std::nullopt);
+        is_prompt = time_to_answer(late.clock.now() - 1s) < 4ms;
+    }
+    EXPECT_TRUE(is_prompt);
+}
+
+TEST_F(RemoteAir, KeepsAHostThatPlacesSlotsFromItsRadioWhileItsClockRestsOnSlowRoundTrips) {
+    const net::Connector busy_at_first = [&](const net::OnConnect& on_connect) {
+        return device_host([&, on_connect](std::unique_ptr<net::Link> link, const std::string& failure) {
+            on_connect(std::move(link), failure);
+            std::this_thread::sleep_for(20ms);
+        });
+    };
+    Node node(loop, busy_at_first, 0, 0s);
+    node.radio().centre_times();
+    ASSERT_TRUE(loop.run_until([&] { return node.radios.trouble().empty(); }, patience));
+    EXPECT_LT(node.radio().time_doubt(), 20ms);
+}
+
 TEST_F(RemoteAir, GivesRadiosOnlyToTheirOwnCredential) {
     expect_refusal(Node(loop, as({"historian", net::Rights::commander}), 0, 0s), "not for that node");
     expect_refusal(Node(loop, device_host, 2, 0s), "not for that node");

@@ -15,12 +15,21 @@ constexpr Duration first_beat_gap = 1ms;
 constexpr int beats_to_know_a_clock = 10;
 /// A table is loaded again when it is further off than this, which is a twentieth of a planned window's guard.
 constexpr Duration table_tolerance = 4us;
+/// A mesh sets its clock and its rate by its first frames, so a host that places slots first waits for a round trip
+/// this quick. On a link that has none, it waits for so many beats, which take about a second.
+constexpr Duration good_round_trip = 300us;
+constexpr int beats_on_a_slow_link = 16;
+/// A mesh that hears of a late order gives the next at once. Thousands that do so keep each other late for good. So
+/// from the second late order in a row, the news is held back for this long, and for twice as long each time after.
+constexpr Duration first_hold = 4ms;
+constexpr Duration longest_hold = 128ms;
 
 }  // namespace
 
 class RemoteRadios::Proxy final : public Radio {
 public:
-    Proxy(RemoteRadios& owner, std::uint8_t index) : owner_(owner), index_(index) {}
+    Proxy(RemoteRadios& owner, std::uint8_t index)
+        : owner_(owner), index_(index), held_(owner.waker_.loop(), [this] { tell_held_result(); }) {}
 
     void listen(Channel channel) override { set(listen_, {channel}); }
     void set_overhearing(bool all_frames) override { set(overhearing_, {all_frames}); }
@@ -62,13 +71,31 @@ public:
 
     /// Whether a transmission was under way.
     bool end_transmission() {
+        held_.cancel();
         cancel_.reset();
         return std::exchange(transmission_, std::nullopt).has_value();
+    }
+
+    /// `ended` is when the radio gave that result.
+    void on_result(Instant now, Instant ended, const TransmitResult& result) {
+        const bool came_late = result.outcome == TransmitResult::Outcome::too_late && transmission_ &&
+                               ended > transmission_->at.value_or(never);
+        const Duration hold = came_late ? next_hold_ : 0us;
+        next_hold_ = came_late ? std::clamp(2 * hold, first_hold, longest_hold) : 0us;
+        if (hold > 0us) return held_.set_after(owner_.random_.between(hold, 2 * hold));
+        if (end_transmission()) owner_.host_->on_transmit_done(now, index_, result);
     }
 
     void end_measuring() { measuring_.reset(); }
 
 private:
+    void tell_held_result() {
+        end_transmission();
+        owner_.waker_.enter([this](Instant now) {
+            owner_.host_->on_transmit_done(now, index_, {.outcome = TransmitResult::Outcome::too_late});
+        });
+    }
+
     template <class Command>
     void set(std::optional<Command>& kept, const Command& command) {
         kept = command;
@@ -116,6 +143,8 @@ private:
     std::optional<MeasureEnergy> measuring_;
     std::optional<Transmission> transmission_;
     std::optional<Cancel> cancel_;
+    net::Timer held_;
+    Duration next_hold_{};
 };
 
 RemoteRadios::RemoteRadios(Waker& waker, net::Connector connector, Address address, std::size_t count,
@@ -144,6 +173,7 @@ std::string RemoteRadios::trouble() const { return usable_ ? "" : "no link to th
 
 void RemoteRadios::let_go() {
     usable_ = false;
+    for (const auto& proxy : proxies_) proxy->end_transmission();
     dialer_.stop();
 }
 
@@ -204,7 +234,8 @@ void RemoteRadios::on_beat(const ClockBeat& beat) {
     host_clock_at_radio_.on_beat(beat.echo->received_at, {.sent_at = beat.echo->sent_at});
     ++answered_beats_;
     if (waits_) return;
-    if (!usable_) return begin();
+    const bool knows_clock = now - beat.echo->sent_at <= good_round_trip || answered_beats_ >= beats_on_a_slow_link;
+    if (!usable_) return knows_clock || !centres_times_ ? begin() : void();
     for (const auto& proxy : proxies_) proxy->realign_table();
 }
 
@@ -219,9 +250,7 @@ void RemoteRadios::on_event(const RadioEvent& event) {
                            reception.started_at += dating_bias(reception.started_at);
                            host_->on_frame(now, event.radio, reception);
                        },
-                       [&](const TransmitResult& result) {
-                           if (proxy.end_transmission()) host_->on_transmit_done(now, event.radio, result);
-                       },
+                       [&](const TransmitResult& result) { proxy.on_result(now, event.at, result); },
                        [&](const Energy& energy) {
                            proxy.end_measuring();
                            host_->on_energy(now, event.radio, energy.channel, energy.dbm);
