@@ -28,8 +28,10 @@ Words with_plant(const std::string& name, const RunSettings& settings, const Sce
 }  // namespace
 
 std::size_t device_loops(std::size_t devices) {
+    // They keep a loop a third busy in Marrowind's alarm. Fewer loops would wake less often, but queue their events.
     constexpr std::size_t devices_per_loop = 200;
-    return std::min((devices + devices_per_loop - 1) / devices_per_loop, usable_cores());
+    // The air and the gateways need cores too.
+    return std::min((devices + devices_per_loop - 1) / devices_per_loop, (3 * usable_cores() + 3) / 4);
 }
 
 /// The devices' names follow.
@@ -77,8 +79,7 @@ std::vector<Part> plan_parts(const RunSettings& settings, const StateFolder& sta
     const std::size_t nodes = directory.devices.size();
     const std::vector<bool> elsewhere = started_elsewhere(settings, directory);
     auto cues = cues_by_device(directory, scenario);
-    // Fewer processes than cores take more events at each wake-up, and leave cores to the air and the gateways.
-    const std::size_t usual_processes = nodes > most_unshared_devices ? (3 * usable_cores() + 3) / 4 : nodes;
+    const std::size_t usual_processes = nodes > most_unshared_devices ? device_loops(nodes) : nodes;
     std::vector<Part> shared(std::min(nodes, settings.device_processes.value_or(usual_processes)));
     std::size_t gateways = 0;
     for (std::size_t node = 0; node < nodes; ++node) {
