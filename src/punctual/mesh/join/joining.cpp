@@ -74,6 +74,7 @@ public:
         std::visit(Overloaded{[&](const Beacon& beacon) { on_beacon(now, radio, reception, beacon); },
                               [&](const Call& call) {
                                   if (state.synced) beacons.on_call(now, radio, reception, call);
+                                  noise.on_call(now);
                                   // A parent calls all when it has lost its own way.
                                   if (frame.destination == broadcast && frame.source == state.parent())
                                       state.runner.doubt_parent(now);

@@ -18,6 +18,8 @@ constexpr int least_rescan_gap = 512;
 constexpr int most_rescan_gap = 2048;
 /// Of a scan's samples. A busy neighbour's frames seldom take this much more of one channel than of the calmest.
 constexpr int jammed_samples = 11;
+/// In cycles: a node that has called takes the time, and announces it on every channel up to three times.
+constexpr int joining_time = 24;
 
 float quantile(auto samples, std::size_t numerator, std::size_t denominator) {
     std::ranges::sort(samples);
@@ -32,6 +34,8 @@ NoiseMeter::NoiseMeter(JoinState& state)
     : state_(state),
       // A crowd's own frames set off scans that find nothing.
       scans_(check_gap * state.timing.cycle(), 4) {
+    // Otherwise all nodes would sample a channel at the same instants, and all miss the same source.
+    taken_ = number(state.self);
     noise_dbm_.values.fill(noise_floor_dbm(state.hardware));
 }
 
@@ -46,16 +50,38 @@ void NoiseMeter::measure(Channel channel) {
 }
 
 void NoiseMeter::measure_silence(Instant now, Instant end) {
-    if (std::exchange(task_, Task::silence) != Task::silence) samples_ = {};
+    if (std::exchange(task_, Task::silence) != Task::silence) samples_ = sure_samples_ = {};
     scanned_at_ = silence_end_ = end;
+    // Samples of one channel that follow each other would meet the same burst.
+    left_ = state_.hardware.channels.size();
     continue_silence(now);
 }
 
 void NoiseMeter::continue_silence(Instant now) {
     // To the channel, the measurement, and back.
-    if (!measuring_ && !state_.radios.is_sending(state_.radios.count() - 1) &&
-        now + 3 * state_.timing.turn <= silence_end_)
-        measure(next_channel());
+    if (measuring_ || left_ == 0 || state_.radios.is_sending(state_.radios.count() - 1) ||
+        now + 3 * state_.timing.turn > silence_end_)
+        return;
+    --left_;
+    measure(next_channel());
+}
+
+/// A frame lasts as long as thirty samples, so a source that is in few samples spoils many frames. But only the
+/// channels that are free of it are any better, so what the calmest has of such bursts is left out.
+void NoiseMeter::judge_silence() {
+    ByChannel<float> bursts_dbm;
+    std::optional<Channel> calmest;
+    for (const Channel channel : state_.hardware.channels) {
+        if (!samples_[channel].empty()) noise_dbm_[channel] = quantile(samples_[channel], 4, 5);
+        const auto& sure = sure_samples_[channel];
+        // The loudest may be a frame of a node whose call was not heard.
+        bursts_dbm[channel] = sure.size() > 1 ? quantile(sure, sure.size() - 2, sure.size() - 1) : noise_dbm_[channel];
+        if (!calmest || bursts_dbm[channel] < bursts_dbm[*calmest]) calmest = channel;
+    }
+    if (!calmest) return;
+    const float common_db = std::max(bursts_dbm[*calmest] - noise_dbm_[*calmest], 0.F);
+    for (const Channel channel : state_.hardware.channels)
+        noise_dbm_[channel] = std::max(noise_dbm_[channel], bursts_dbm[channel] - common_db);
 }
 
 void NoiseMeter::scan(Instant now) {
@@ -71,12 +97,16 @@ void NoiseMeter::on_energy(Instant now, Channel channel, float dbm) {
     const Duration cycle = state_.timing.cycle();
     sample_at_ = now + state_.random.between(0us, 2 * cycle / std::ssize(state_.hardware.channels));
     if (task_ == Task::spot_check) return on_spot_check(now, channel, dbm);
-    auto& samples = samples_[channel];
-    if (samples.size() == samples_kept) samples.erase(samples.begin());
-    samples.push_back(dbm);
+    const auto keep_in = [&](Samples& all) {
+        if (all[channel].size() == samples_kept) all[channel].erase(all[channel].begin());
+        all[channel].push_back(dbm);
+    };
+    keep_in(samples_);
     if (task_ == Task::silence) {
-        noise_dbm_[channel] = quantile(samples, 4, 5);
+        if (state_.synced && now >= std::max(state_.synced->since, called_at_) + joining_time * cycle)
+            keep_in(sure_samples_);
         continue_silence(now);
+        if (!measuring_) judge_silence();
     } else if (--left_ == 0) {
         end_scan(now);
     }

@@ -15,8 +15,10 @@ class NoiseMeter {
 public:
     explicit NoiseMeter(JoinState& state);
 
-    /// The mesh is silent until then. It takes as many samples as fit.
+    /// The mesh is silent until then. It takes a sample of each channel, or as many as fit.
     void measure_silence(Instant now, Instant end);
+    /// A neighbour is joining, and will not keep to the silences for a while.
+    void on_call(Instant now) { called_at_ = now; }
     /// Begins a scan, unless one is under way.
     void scan(Instant now);
     [[nodiscard]] bool is_scanning() const { return task_ == Task::scan; }
@@ -24,7 +26,8 @@ public:
     /// Call it after every event. A spot check waits for one, so that it wakes no idle host.
     Instant run(Instant now);
 
-    /// The level that a channel stays under for four fifths of the time. Interference that is rarer costs few frames.
+    /// The level that a frame must expect. A survey counts bursts that fill a tenth of a channel's time, and a scan
+    /// those that fill half.
     [[nodiscard]] const ByChannel<float>& noise_dbm() const { return noise_dbm_; }
     /// When a scan last changed that.
     [[nodiscard]] Instant changed_at() const { return changed_at_; }
@@ -32,11 +35,13 @@ public:
 private:
     /// Wi-Fi that is on for a fifth of the time escapes so many once in 200.
     static constexpr std::size_t samples_kept = 24;
+    using Samples = ByChannel<Few<float, samples_kept>>;
     enum class Task : std::uint8_t { none, silence, spot_check, scan };
 
     void measure(Channel channel);
     Channel next_channel();
     void continue_silence(Instant now);
+    void judge_silence();
     void on_spot_check(Instant now, Channel channel, float dbm);
     void end_scan(Instant now);
     [[nodiscard]] bool is_noisy(Channel channel) const;
@@ -46,12 +51,14 @@ private:
     JoinState& state_;
     ByChannel<float> noise_dbm_;
     Instant changed_at_ = Instant::min();
-    ByChannel<Few<float, samples_kept>> samples_;
+    Samples samples_;
+    Samples sure_samples_;  ///< Those of the survey that were taken while no neighbour was joining.
+    Instant called_at_ = Instant::min();
     std::size_t taken_ = 0;
     Task task_ = Task::none;
     bool measuring_ = false;
     Instant silence_end_ = Instant::min();
-    std::size_t left_ = 0;  ///< Channels of a spot check, or samples of a scan.
+    std::size_t left_ = 0;  ///< Channels of a spot check or a silence, or samples of a scan.
     Instant sample_at_;
     std::size_t waits_ = 0;  ///< For a gap, since the last sample.
     Channel suspect_ = 11;
