@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "punctual/mesh/scheduler/draft.hpp"
 #include "scheduler/drawn_task.hpp"
 
 namespace punctual::mesh {
@@ -79,6 +80,22 @@ TEST(OverloadedPlan, ASteadySensorGetsRoomForWholeReadingsBeforeBurstsGetAny) {
             hop = &plan.at(number(up.neighbour));
         }
     }
+}
+
+TEST(OverloadedPlan, PriorityOneIsNotReservedAllTheRoomIfItsBurstsCannotFit) {
+    PlanningTask task = crowd_that_may_burst(1);
+    task.flows.front().priority = 2;
+    const scheduler::Demand demand = scheduler::Draft(task).demand;
+    EXPECT_NEAR(demand.loads.at(0).bits, demand.loads.at(1).bits, 1);
+}
+
+TEST(OverloadedPlan, BurstsThatCannotAllFitAreNotPlannedUpToTheBrim) {
+    const PlanningTask task = crowd_that_may_burst(2);
+    const scheduler::Draft draft(task);
+    scheduler::Load all;
+    for (const scheduler::Load& load : draft.demand.loads) all = all + load;
+    // Ten slots, which are planned to be 0.7 full at most.
+    EXPECT_LT(all.bits * all.last_hop_share(), 10 * 0.6 * scheduler::SlotSizes::most_bits);
 }
 
 }  // namespace

@@ -94,8 +94,8 @@ struct Demand {
     std::vector<GatewayRoles> gateways;
 };
 
-/// Nobody knows an alarm's size. Priorities 0 and 1 count at their `min_period` if the gateways can take that, and
-/// the others get the largest common share of their headroom that is left.
+/// Nobody knows an alarm's size. Loops and priority 0 count at their `min_period`, as does priority 1 if the gateways
+/// can take that. The others get a common share of their headroom, which fills half to all of the room that is left.
 Demand estimate_demand(const PlanningTask& task, const LinkModel& model, const SlotSizes& sizes);
 
 /// How many chances to send a link needs in each cycle, for three tries to fit a deadline.
