@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "punctual/mesh/scheduler/draft.hpp"
 #include "scheduler/drawn_task.hpp"
 
 namespace punctual::mesh {
@@ -52,50 +51,6 @@ TEST(OverloadedPlan, BulkySensorsGetAllTheSlotsThatTheyNeedOrOne) {
     std::vector<std::size_t> slots;
     for (const NodePlan& node : make_plan(task).result) slots.push_back(slots_up(node));
     EXPECT_THAT(slots, testing::Contains(testing::Ge(3)).Times(testing::Ge(11)));
-}
-
-/// A gateway with two radios, amid more sensors that may burst than it could ever take.
-PlanningTask crowd_that_may_burst(std::uint8_t priority) {
-    PlanningTask task = grid_task(11, 11, {60});
-    task.gateways.front().radios = 2;
-    for (FlowSpec& flow : task.flows) {
-        flow.min_period = 50ms;
-        flow.payload_bytes = 20;
-        flow.priority = priority;
-    }
-    return task;
-}
-
-// Such a sensor sends just over two readings in a cycle, and a frame takes two.
-TEST(OverloadedPlan, ASteadySensorGetsRoomForWholeReadingsBeforeBurstsGetAny) {
-    for (const int device : {59, 48, 58, 37, 83, 49, 61, 71, 72, 62}) {
-        PlanningTask task = crowd_that_may_burst(2);
-        add_bulky_sensor(task, device, 16ms).payload_bytes = 40;
-        const Plan plan = make_plan(task).result;
-        for (const NodePlan* hop = &plan.at(device); number(hop->node) != 60;) {
-            const Link& up = hop->links.front();
-            int readings = 0;
-            for (const Appointment& slot : up.appointments) readings += Timing({}).body_bytes_in(slot.length) / 50;
-            EXPECT_GE(readings, 3) << "device " << device << " at " << number(hop->node);
-            hop = &plan.at(number(up.neighbour));
-        }
-    }
-}
-
-TEST(OverloadedPlan, PriorityOneIsNotReservedAllTheRoomIfItsBurstsCannotFit) {
-    PlanningTask task = crowd_that_may_burst(1);
-    task.flows.front().priority = 2;
-    const scheduler::Demand demand = scheduler::Draft(task).demand;
-    EXPECT_NEAR(demand.loads.at(0).bits, demand.loads.at(1).bits, 1);
-}
-
-TEST(OverloadedPlan, BurstsThatCannotAllFitAreNotPlannedUpToTheBrim) {
-    const PlanningTask task = crowd_that_may_burst(2);
-    const scheduler::Draft draft(task);
-    scheduler::Load all;
-    for (const scheduler::Load& load : draft.demand.loads) all = all + load;
-    // Ten slots, which are planned to be 0.7 full at most.
-    EXPECT_LT(all.bits * all.last_hop_share(), 10 * 0.6 * scheduler::SlotSizes::most_bits);
 }
 
 }  // namespace

@@ -85,8 +85,7 @@ struct Fitted {
     /// The sizes and places of appointments. Costs are in units of the appointment's own failure.
     struct Appointments {
         /// Where there is time, an appointment holds this many times its planned load, to catch up after a failure.
-        /// Bursts come whole, so a few of them soon exceed their planned share.
-        double wanted_room = 1.6;
+        double wanted_room = 1.23;
         /// Added to a planned load, since a frame takes only whole messages.
         double packing_bits = 60;
         /// How many times that room a gateway gives, if it has the time.

@@ -9,9 +9,6 @@
 // The traffic that a plan is made for, and what each gateway's radios do about it. Rates are for one cycle.
 namespace punctual::mesh::scheduler {
 
-/// How full steady traffic may keep its slots. A hop sheds from 0.92 of what its tries carry, and a tenth may fail.
-inline constexpr double steady_fill = 0.8;
-
 /// Upward traffic. Loads add along a way, since sensors are taken to burst independently.
 struct Load {
     double messages = 0;
@@ -19,22 +16,13 @@ struct Load {
     double bits_variance = 0;
     /// Weighs the flows that can't afford a few cycles, and so need few hops.
     double haste = 0;
-    /// The part of `bits` that comes in calm too, and the frames that it fills with whole messages.
-    double steady_bits = 0;
-    double steady_frames = 0;
 
     Load operator+(const Load& other) const {
-        return {messages + other.messages,           bits + other.bits,
-                bits_variance + other.bits_variance, haste + other.haste,
-                steady_bits + other.steady_bits,     steady_frames + other.steady_frames};
+        return {messages + other.messages, bits + other.bits, bits_variance + other.bits_variance, haste + other.haste};
     }
     Load operator-(const Load& other) const {
-        return {messages - other.messages,
-                bits - other.bits,
-                std::max(bits_variance - other.bits_variance, 0.0),
-                haste - other.haste,
-                steady_bits - other.steady_bits,
-                steady_frames - other.steady_frames};
+        return {messages - other.messages, bits - other.bits, std::max(bits_variance - other.bits_variance, 0.0),
+                haste - other.haste};
     }
     /// What is left of `bits` on the hop to a gateway, where tags are merged.
     [[nodiscard]] double last_hop_share() const;
@@ -46,16 +34,13 @@ struct Needs {
     int largest_bits = 0;            ///< Alone in a frame.
     double heaviest_flow = 0;        ///< The most bits in a cycle that one sensor sends in calm.
     int urgent_bits = largest_bits;  ///< The largest of those that have that deadline.
-    double heaviest_message = 0;     ///< The usual bits of that sensor's readings.
 
     void include(const Needs& other) {
         if (other.deadline < deadline) urgent_bits = 0;
         if (other.deadline <= deadline) urgent_bits = std::max(urgent_bits, other.urgent_bits);
         deadline = std::min(deadline, other.deadline);
         largest_bits = std::max(largest_bits, other.largest_bits);
-        if (other.heaviest_flow <= heaviest_flow) return;
-        heaviest_flow = other.heaviest_flow;
-        heaviest_message = other.heaviest_message;
+        heaviest_flow = std::max(heaviest_flow, other.heaviest_flow);
     }
 };
 
@@ -94,8 +79,8 @@ struct Demand {
     std::vector<GatewayRoles> gateways;
 };
 
-/// Nobody knows an alarm's size. Loops and priority 0 count at their `min_period`, as does priority 1 if the gateways
-/// can take that. The others get a common share of their headroom, which fills half to all of the room that is left.
+/// Nobody knows an alarm's size. Priorities 0 and 1 count at their `min_period` if the gateways can take that, and
+/// the others get the largest common share of their headroom that is left.
 Demand estimate_demand(const PlanningTask& task, const LinkModel& model, const SlotSizes& sizes);
 
 /// How many chances to send a link needs in each cycle, for three tries to fit a deadline.

@@ -96,7 +96,7 @@ struct Draft {
     [[nodiscard]] const GatewayRoles& roles(RadioIndex radio) const;
     [[nodiscard]] bool is_full_gateway(RadioIndex radio) const { return is_gateway(radio) && roles(radio).full; }
     [[nodiscard]] bool takes_appointments(RadioIndex radio) const;
-    /// The price of air against that of a radio's time. It rises as the band narrows.
+    /// The price of air against that of a radio's time. It is 0 with all 16 channels.
     [[nodiscard]] double air_price() const;
 
     /// How many more neighbours a node's table takes. A gateway's has no limit.

@@ -137,13 +137,9 @@ TreeSearch::Price TreeSearch::price(const Uplink& link, const Load& load) const 
     double bits = (load.bits + fitted_.reserved_deviations * std::sqrt(load.bits_variance)) * fitted_.repeats /
                   std::max(quality.delivery, 0.5F);
     if (parent.gateway) bits *= load.last_hop_share() * (parent.full != nullptr ? taken_share_ : 1);
-    // Bursts may never come, but a steady flow that does not fit is shed for good.
-    const double steady_room = (parent.gateway ? load.last_hop_share() : 1) / steady_fill;
-    const double least_slots = std::max(std::ceil(load.steady_frames * steady_room), 1.0);
-    bits = std::max(bits, load.steady_bits * steady_room);
     constexpr double one_message_bits = 100;
-    const double share = std::max(bits / SlotSizes::most_bits, least_slots) * slot_share_ +
-                         std::max(bits, one_message_bits) * bit_share_;
+    const double share =
+        std::max(bits / SlotSizes::most_bits, 1.0) * slot_share_ + std::max(bits, one_message_bits) * bit_share_;
     const double failure_cost =
         parent.full != nullptr ? fitted_.full_gateway_failure_cost : fitted_.appointment_failure_cost;
     Price appointed{
@@ -153,7 +149,7 @@ TreeSearch::Price TreeSearch::price(const Uplink& link, const Load& load) const 
     if (parent.full != nullptr) {
         // It has room for a few full frames and nothing else, so a few children must gather the load, in even parts.
         const double frames = bits / SlotSizes::most_bits;
-        const double slots = std::max(std::round(frames + 0.1), least_slots);
+        const double slots = std::max(std::round(frames + 0.1), 1.0);
         appointed.receiving = slots * full_slot_share_;
         if (parent.full->polls) appointed.sending = std::max(share, draft_.fitted.polls.span_share);
         appointed.cost += fitted_.overfilling_cost * slots * square(std::max(frames / slots - fitted_.easy_fill, 0.0));
@@ -400,8 +396,7 @@ void TreeSearch::cut_quotas() {
         RadioIndex relay = device;
         while (vertices_[relay].up != nullptr && has_time(vertices_[relay])) relay = vertices_[relay].up->to;
         if (vertices_[relay].up == nullptr) continue;
-        set_load(device, {own.messages * kept, own.bits * kept, own.bits_variance * square(kept), own.haste,
-                          own.steady_bits * kept, own.steady_frames * kept});
+        set_load(device, {own.messages * kept, own.bits * kept, own.bits_variance * square(kept), own.haste});
     }
 }
 
