@@ -104,6 +104,13 @@ TEST_F(BusyGateway, TellsFewStatesUntilItIsCalm) {
     EXPECT_GT(grants_in(10s, 10ms), 90);
 }
 
+TEST_F(BusyGateway, TellsASensorThatSendsExtraHeartbeatsItsStateAtOnce) {
+    set_all(FlowState::admitted, false);
+    EXPECT_EQ(grants_in(50ms), 1);
+    const Message extra{.kind = Kind::proof, .extra = true, .flow = FlowId{flows - 1}};
+    EXPECT_EQ(issuer.on_message(now, extra).value().state, FlowState::admitted);
+}
+
 TEST_F(BusyGateway, MakesFewFlowsSpareAndReleasesThemAtOnce) {
     set_all(FlowState::pending, true);
     const int told = grants_in(10s);
@@ -121,7 +128,7 @@ struct RecordingCarrier final : Carrier {
     }
     [[nodiscard]] bool warns_of_way_up(Instant /*now*/) const override { return false; }
     [[nodiscard]] bool is_shaky(Instant /*now*/) const override { return false; }
-    [[nodiscard]] bool is_crowded() const override { return false; }
+    [[nodiscard]] bool is_crowded() const override { return crowded; }
     [[nodiscard]] bool has_waiting(FlowId /*flow*/, Instant /*since*/) const override { return is_backed_up; }
     [[nodiscard]] std::size_t queued() const override { return 0; }
     void on_frame(Instant /*now*/, std::size_t /*radio*/, const Reception& /*reception*/) override {}
@@ -134,6 +141,7 @@ struct RecordingCarrier final : Carrier {
     std::vector<Message> all;
     Verdict verdict = Verdict::fits;
     bool is_backed_up = false;
+    bool crowded = false;
     Occasions dates;
     FlowRank level = last_rank;
 };
@@ -303,6 +311,25 @@ TEST_F(SmallBudget, RestsWhileFlowsThatAreGivenUpAreShedAndNoLonger) {
     carrier.level = last_rank;
     run_for(3s);
     EXPECT_GE(heartbeats().size(), 95);
+}
+
+TEST_F(SmallBudget, TakesEverLongerTurnsOnACrowdedWayUntilItIsAdmitted) {
+    carrier.crowded = true;
+    Duration turn{};
+    Duration longest_turn{};
+    Duration all_turns{};
+    for (const Instant end = now + 1h; now < end;) {
+        carrier.all.clear();
+        run_for(1s);
+        const bool is_on = carrier.all.size() >= 9;
+        turn = is_on ? turn + 1s : 0s;
+        all_turns += is_on ? 1s : 0s;
+        longest_turn = std::max(longest_turn, turn);
+    }
+    EXPECT_GE(longest_turn, 60s);
+    EXPECT_LT(all_turns, 20min);
+    source.on_grant(now, {flow.id, FlowState::admitted});
+    for (int span = 0; span < 10; ++span) EXPECT_GE(heartbeats().size(), 95);
 }
 
 TEST_F(SmallBudget, KeepsOnlyItsLeaseOnAWayThatFailsOrIsBackedUp) {

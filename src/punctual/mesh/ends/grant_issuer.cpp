@@ -90,7 +90,9 @@ std::optional<Grant> GrantIssuer::on_message(Instant now, const Message& message
     if (flow.held.spare == flow.grant.spare) {
         if (disobeys && now >= flow.sent_at + time_to_obey * (1 << flow.repeats)) {
             flow.repeats = std::min<std::uint8_t>(flow.repeats + 1, most_doublings);
-        } else if ((flow.held == flow.grant && now < flow.doubted_from) || !take_turn_for_state(now)) {
+        } else if ((flow.held == flow.grant && now < flow.doubted_from) ||
+                   // A sensor's extra heartbeats go by its state, so that is of use on the air too.
+                   !(message.extra ? take_turn(now) : take_turn_for_state(now))) {
             return std::nullopt;
         }
     } else if (flow.grant.spare && !take_turn_to_spare(now)) {
