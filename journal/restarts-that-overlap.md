@@ -35,6 +35,46 @@ Rejected on paper:
 - **Sending all knowledge in slices.** That is 5 times the plant in each direction, on a loop that is half busy already.
 - **Two live links to one gateway,** which would close the last gap. Controllers and peers keep all their state by gateway.
 
-## The question for a large machine
+## Figures
 
-Does `punctual restart` in Marrowind's alarm mark any valve, and how late do the gateways' loops run in the seconds after it? The plant needs about 15 idle cores.
+The question for a large machine was whether `punctual restart` marks any valve in Marrowind's alarm, and how late the gateways' loops run afterwards. On a quiet machine of 32 cores, `punctual run` played the alarm from 50 s,
+and all six gateways were restarted at 72 s. The two builds took turns, three runs each. The later one also has the cheaper reviews and deliveries and the shorter heartbeats that came before it.
+
+| in the 30 s from the restart | 0.4.0 | fd667380 |
+|---|---|---|
+| valves marked, of 180 | 175, 175, 172 | 0, 0, 0 |
+| promised share | 0.828, 0.830, 0.841 | 0.983, 0.997, 0.997 |
+| time away, as printed | 58 to 87 ms, which left the links out | 6 to 11 ms |
+
+Hosts were 0.5 to 0.6 ms late at p99 afterwards. That counts devices and gateways together, and is as low for 0.4.0, so it says little of the gateways' loops.
+
+The pilot in its alarm, with gateways that run by themselves, was restarted ten times in a run. That was on five cores of a busy machine, with the builds in turn:
+
+| | ddaa6cf0 | fd667380 |
+|---|---|---|
+| rounds that marked a valve | 6, 5 | 0, 0 |
+| commands missed | 35, 53 | 5, 12 |
+| valves that failed safe | 0, 2 | 0, 0 |
+
+### What each change gains
+
+The changes were not run one at a time. A trace and a profile of one restart of Marrowind tell what each took out of the time in which nobody serves.
+They are from a machine whose host took 3.5 of its 32 cores, and on which the loops were 2 to 7 ms late before any restart.
+
+| change | moved or saved, for each gateway |
+|---|---|
+| links made ahead | 60 to 75 ms, with the ten beats |
+| the place learnt ahead | 65 to 120 ms |
+| deliveries listed ahead, and no layout sent to peers if it is unchanged | about 55 ms of the first 110 |
+| only changes told to peers | ten copies of the whole plant. Not timed |
+
+The third was a wrong guess put right. The first version had only the others, and its new program still stalled twice for about 30 ms: each peer's layout and readiness made the courier look at every device again, in a slice after every message.
+That version marked about 100 valves in one restart on that machine, with a profiler running, and about 20 in the next.
+
+## What still grows with the plant
+
+- **The fork** stalls the loop for 5 to 10 ms on that slow machine.
+- **Greetings.** Each new link carries all boot counts and serial blocks, and a controller's also the lists and checkpoints. The radios are served between those messages, but commands wait for them.
+- **The deputy's last readings** must reach two disks before its links can close. That takes up to 20 ms, in which commands wait at the controller.
+- **A handshake** runs on the loop of the end that dials, so it costs a peer or controller a few milliseconds.
+- **A stop and a start** still encode and learn the whole place while nobody serves. They were not measured on Marrowind.
