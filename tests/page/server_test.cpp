@@ -1,6 +1,7 @@
 #include "punctual/page/server.hpp"
 
 #include <gmock/gmock.h>
+#include <malloc.h>
 
 #include "support/http_request.hpp"
 #include "support/known_issue.hpp"
@@ -31,6 +32,22 @@ TEST_F(PageServer, ReadsOnlySoMuchOfARequest) {
 
 TEST_F(PageServer, MakesOneCopyOfAnAnswerHoweverManyRangesAreAskedFor) {
     EXPECT_EQ(get("Range: bytes=0-,0-,0-,0-\r\n"), get(""));
+}
+
+TEST(LargePlantsPage, KeepsNoMemoryForEachThreadOfItsServer) {
+    const Plant plant = load_plant(PUNCTUAL_SOURCE_DIR "/plants/marrowind", {});
+    Source source{plant, Board(plant.directory, 1s, 10)};
+    const Server server{source, "127.0.0.1", 0};
+    const auto taken_after_requests = [&](int requests) {
+        while (requests-- > 0) {
+            EXPECT_THAT(http_request(server.port(), "GET /moment/newest.json HTTP/1.1\r\nHost: localhost\r\n\r\n"),
+                        StartsWith("HTTP/1.1 200"));
+        }
+        return mallinfo2().arena;
+    };
+    const std::size_t at_first = taken_after_requests(0);
+    // Each request takes 4 MB while it is answered.
+    EXPECT_LT(taken_after_requests(32) - at_first, 24 << 20);
 }
 
 /// An area whose plant has kept the name that `init` gave it.
