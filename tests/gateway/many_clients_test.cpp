@@ -74,7 +74,7 @@ TEST_F(ManyClients, ObserversShareWritesAndLackNothing) {
     const LinkId standby = add(false);
     add(Clients::places, true);
     deliver(400, 100ms);
-    wait(20ms);
+    wait(40ms);
     ASSERT_EQ(received.size(), Clients::places + 1);
     for (const auto& [link, own] : received) {
         EXPECT_EQ(own.serials.size(), 400);
@@ -98,18 +98,31 @@ TEST_F(ManyClients, OnlyControllersWithoutAValveWait) {
 TEST_F(ManyClients, AReadingThatIsAboutToExpireLeavesInTime) {
     const LinkId observer = add(true);
     add(Clients::places - 1, true);
-    deliver(5, 100ms);
+    deliver(7, 100ms);
+    ASSERT_LT(received[observer].serials.size(), 7);
     deliver(1, 13ms);
     wait(1ms);
-    EXPECT_EQ(received[observer].serials.size(), 6);
+    EXPECT_EQ(received[observer].serials.size(), 8);
 }
 
 TEST_F(ManyClients, ReadingsThatAreAllInAHurryStillShareWrites) {
     const LinkId observer = add(true);
     add(Clients::places - 1, true);
     deliver(400, 8ms);
-    EXPECT_LE(received[observer].longest_wait, 10ms);
+    EXPECT_LE(received[observer].longest_wait, 15ms);
     EXPECT_LE(received[observer].writes.size(), 85);
+}
+
+TEST_F(ManyClients, NoTurnMakesManyWrites) {
+    add(Clients::places, true);
+    add(Clients::places, false);
+    deliver(400, 8ms);
+    std::map<Instant, int> writes;
+    for (const auto& [link, own] : received) {
+        EXPECT_LE(own.longest_wait, 30ms);
+        for (const Instant at : own.writes) ASSERT_LE(++writes[at], 4);
+    }
+    EXPECT_EQ(received.size(), 2 * Clients::places);
 }
 
 TEST_F(ManyClients, NoOtherMessageOvertakesEvidence) {

@@ -30,20 +30,15 @@ constexpr Duration watchdog_memory = 130s;
 constexpr std::ptrdiff_t unspaced_clients = 3;
 constexpr Duration spacing_step = 1ms;
 constexpr Duration most_spacing = 20ms;
-/// Even for readings that are about to expire. Writes then take about a tenth of the loop, however many clients there
-/// are.
-constexpr Duration least_spacing_step = 150us;
+/// Held evidence leaves for so many clients in one turn, and the turns are this far apart. So the radios never wait
+/// behind many writes, and the writes take a bounded part of the loop, however many clients there are.
+constexpr int releases_in_a_turn = 4;
+constexpr Duration release_gap = 800us;
 /// For the wire, the doubt between the clocks, and a client that is busy.
 constexpr Duration time_to_hand_over = 10ms;
 
-struct Spacing {
-    Duration usual{};
-    Duration least{};
-};
-
-Spacing spacing_among(std::ptrdiff_t clients) {
-    const Duration usual = std::clamp((clients - unspaced_clients) * spacing_step, 0us, most_spacing);
-    return {usual, std::min(usual, clients * least_spacing_step)};
+Duration spacing_among(std::ptrdiff_t clients) {
+    return std::clamp((clients - unspaced_clients) * spacing_step, 0us, most_spacing);
 }
 
 bool commands(const Clients::Client& client) { return client.hello && !client.hello->observer; }
@@ -257,21 +252,20 @@ void Clients::deliver(Instant now, const std::vector<Arrival>& arrivals, Instant
         missed_.push_back(held_);
     }
     // Observers never delay a controller, and nothing delays one that has a valve.
-    const Spacing observers_spacing = spacing_among(std::ssize(clients_));
-    const Spacing controllers_spacing = spacing_among(std::ranges::count_if(clients_, commands));
+    const Duration observers_spacing = spacing_among(std::ssize(clients_));
+    const Duration controllers_spacing = spacing_among(std::ranges::count_if(clients_, commands));
     for (Client& client : clients_) {
         client.lacks_valves |= !client.takes_evidence(now);
         if (!client.takes_evidence(now)) continue;
         const bool has_a_valve = client.claimed_at >= now - claim_memory;
-        const Spacing spacing = !commands(client) ? observers_spacing : has_a_valve ? Spacing{} : controllers_spacing;
-        if (spacing.usual == 0us) {
+        const Duration spacing = !commands(client) ? observers_spacing : has_a_valve ? 0us : controllers_spacing;
+        if (spacing == 0us) {
             outlet_.send(client.link, convert(client, held_));
             continue;
         }
         outlet_.hold(client.link, convert(client, held_));
-        client.release_at =
-            std::min(client.release_at, std::clamp(first_expiry - time_to_hand_over, client.released_at + spacing.least,
-                                                   client.released_at + spacing.usual));
+        const Instant wanted = std::min(client.released_at + spacing, first_expiry - time_to_hand_over);
+        client.release_at = std::min(client.release_at, std::max(wanted, now));
     }
     held_.proofs.clear();
     held_.routes.clear();
@@ -282,15 +276,16 @@ void Clients::deliver(Instant now, const std::vector<Arrival>& arrivals, Instant
 void Clients::on_wakeup(Instant now) { now >= deliver_at_ ? deliver(now, {}) : release_due(now); }
 
 void Clients::release_due(Instant now) {
-    release_at_ = never;
-    for (Client& client : clients_) {
-        if (now >= client.release_at) {
-            outlet_.release(client.link);
-            client.released_at = now;
-            client.release_at = never;
-        }
-        release_at_ = std::min(release_at_, client.release_at);
+    const auto first = [this] { return std::ranges::min_element(clients_, {}, &Client::release_at); };
+    const bool may_release = !clients_.empty() && now >= rests_until_;
+    for (int released = 0; may_release && released < releases_in_a_turn && now >= first()->release_at; ++released) {
+        Client& client = *first();
+        outlet_.release(client.link);
+        client.released_at = now;
+        client.release_at = never;
+        rests_until_ = now + release_gap;
     }
+    release_at_ = clients_.empty() ? never : std::max(first()->release_at, rests_until_);
 }
 
 }  // namespace punctual

@@ -88,8 +88,9 @@ public:
     /// Proofs and routes go with the next arrivals, or by themselves a moment later.
     void add(Instant now, const Proof& proof);
     void add(Instant now, const wire::RouteDown& route);
-    /// Each write to a client costs the loop about 10 us. So the more clients there are, the further apart their
-    /// evidence leaves, unless that would make it late: `first_expiry` is that of the arrivals which are still on time.
+    /// Each write to a client costs the loop tens of microseconds. So the more clients there are, the further apart
+    /// their evidence leaves, unless that would make it late: `first_expiry` is that of the arrivals which are still on
+    /// time.
     void deliver(Instant now, const std::vector<Arrival>& arrivals, Instant first_expiry = never);
     /// What it has delivered of the valves, for a client that was not there.
     [[nodiscard]] wire::Fences fences(Instant now, const Directory& lists, bool for_observer) const;
@@ -158,7 +159,8 @@ private:
     bool is_parting_ = false;
     Instant expected_until_ = Instant::min();
     Instant deliver_at_ = never;
-    Instant release_at_ = never;  ///< The first of the clients'.
+    Instant release_at_ = never;  ///< The next turn of releases.
+    Instant rests_until_ = Instant::min();
 };
 
 }  // namespace punctual
