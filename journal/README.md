@@ -30,7 +30,7 @@ To see why the system has its shape, read these five first: [a schedule instead 
 - **Changing the lists:** [while the plant runs](live-changes.md); [reported watchdogs](reported-watchdogs.md); [telling them apart](telling-lists-apart.md); [lists and revocations by majority](lists-by-majority.md); [one set of rules](one-set-of-rules.md); [rival lists](rival-lists.md); [what `provision` holds back](holding-back.md)
 - **Rights:** [roles and the audit trail](roles-and-audit.md); [a trial of those, backups and OPC UA](control-room-trial.md)
 - **Keys and counters:** [the state folder](keys-and-state.md); [retiring keys and authorities](retiring-keys-and-authorities.md); [closing holes on the air](attacks-on-the-air.md); [revocations that a gateway cannot know of](revoking-without-a-witness.md); [boot counters that go back](lost-boot-counters.md); [serials and secrecy](serials-and-secrecy.md); [end-to-end tags in full](end-to-end-tags.md); [drills, and a command's target](drills-and-targets.md)
-- **Processes and links:** [clocks, sockets and threads](live-cluster.md); [silent and slow peers](silent-peers.md); [restarts that overlap](restarts-that-overlap.md); [a restart with many readers](restart-with-many-readers.md); [one controller behind many gateways](controller-speed.md)
+- **Processes and links:** [clocks, sockets and threads](live-cluster.md); [silent and slow peers](silent-peers.md); [restarts that overlap](restarts-that-overlap.md); [a restart with many readers](restart-with-many-readers.md); [keeping a gateway's turns short](bounded-turns.md); [what its clients cost](cost-of-a-client.md); [one controller behind many gateways](controller-speed.md)
 - **Upgrades:** [from 779c9f2a, and where old data is read](upgrading-from-779c9f2a.md)
 - **Without a stop:** [tagged fields](tagged-wire.md); [renewing certificates](renewing-certificates.md); [renewing keys](renewing-keys.md); [adding and removing gateways](changing-gateways.md); [changing the channels](changing-channels.md)
 

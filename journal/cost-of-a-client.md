@@ -32,7 +32,7 @@ The fixes that followed 0.4.0 are small in this profile. Sending carried command
 |---|---|---|
 | Evidence for observers waits 1 ms for each client beyond the third, up to 20 ms, unless a reading has under 10 ms left | a write for each batch was 500 a second for each client | with the next change, the room's eight links cost the six loops 0.53 to 0.57 cores, against 0.67 to 0.97. Each bridge or follower takes about 0.04 cores less |
 | Each client sweeps the links of a gateway at random | all swept the first gateway, where 56 of them took 22% of the loop's time | 6% of another's, with 50 |
-| Four waiting clients a turn, 800 µs apart | 58 writes in one turn held the radios up for 2 ms | see below |
+| Four waiting clients a turn, 800 µs apart | 58 writes in one turn held the radios up for 2 ms | none that was measured: see below |
 | Offers of checkpoints in a queue; lists encoded once for all clients | dropping old offers was 7% of the loop in a storm of marks | gone from the profile |
 
 A controller that has a valve never waits, and observers never delay any controller.
@@ -58,12 +58,17 @@ Three runs each, in turn, on a quiet machine, with all the changes but the third
 |---|---|---|---|---|
 | the room, with an export, a `backup` and an `apply` | 0.977 | 1.00 | 0 | 1.7 to 2.7 ms |
 | 50 more readers, all written to in one turn | 0.57 | 0.76 | 0 | 5 to 13 ms |
-RESULT
+| the room again, on a machine that lost 1.6 cores to its host | 0.942 | 1.00 | 0 | 1.9 to 3.5 ms |
+| 50 more readers there, four to a turn | 0.46 | 0.63 | 2 | 8 to 11 ms |
+
+**Four to a turn showed no gain,** though the two machines differ. It stays because it bounds a turn's writes by count, and replaced a rule that did not. So the bursts of writes were a second wrong guess, or not the whole cause. The devices' processes also stalled for 20 to 30 ms in both runs, so the readers may slow the whole virtual machine. Only readers on a second machine can tell, and that run was not made.
+
+**The goal of 0.98 with a control room is not shown.** Single runs gave 0.986 before these changes, and 0.977 and 0.942 after, on three machines. The worse seconds are the first 20 after the room or the alarm begins, while marked sensors return.
 
 ## What stands in the way
 
 - **Clients' sockets are on the loop that serves the radios.** With 58 clients, writes are 42% of its time, pages of links 6%, and the followers' reads of history 5%. They belong on a thread of their own. That was not tried, since a restart hands those links over across a fork.
 - **A reader's first seconds.** It fetches the lists, all checkpoints and the whole survey. Fifty at once made a loop 84% busy for 4 s.
 - **A `backup` shares the gateways' one disk here.** On-time readings were 0.983 to 0.994 during one, and about 0.995 without.
-- **Exports** ran at 220,000 to 460,000 rows a second, with all kinds of row and the start of the program included. The client's core limits them: three quarters of its main thread is `RowWindow`, which misses the cache in a tree for each flow. A ring for each sensor's readings might halve that, and was not tried.
+- **Exports** ran at 220,000 to 460,000 rows a second, with all kinds of row and the start of the program included. `tools/time_history.py` still gives 830,000 readings a second. The client's core limits them: three quarters of its main thread is `RowWindow`, which misses the cache in a tree for each flow. A ring for each sensor's readings might halve that, and was not tried.
 - **`--append` and the Sparkplug bridge** kept their 90 to 120 MB through an `apply`. Their growth at a restart was not looked into.
