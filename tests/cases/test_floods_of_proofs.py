@@ -1,9 +1,10 @@
-"""However many proofs lesser flows have to send, a sensor of priority 0 on their path keeps its promise."""
+"""The many proofs that lesser flows may have to send must not cost a sensor of priority 0 its promise."""
 from statistics import median
 
+from known_issue import at_least
 from plantgen.files import Flow, Keys, Plant, Scenario, write_plant
 from program import ProgramTest
-from seed_gates import first_seeds, play_all
+from seed_gates import Gate, expect_on_some_seeds, first_seeds, play_all
 
 CROWD_M = 72
 
@@ -34,6 +35,13 @@ class FloodsOfProofs(ProgramTest):
     def test_heartbeats_of_refused_sensors_cost_priority_0_nothing(self) -> None:
         plant = crowd(100, 8, 10, 1.5, (4000, 250, 1000, 0.999, 3))
         self.expect_promised(plant, [60, 80], [], seeds=5)
+
+    def test_known_issue_their_heartbeats_never_cut_its_relay_off(self) -> None:
+        """One seed in eight shows it. Before they had to take turns, nearly half did."""
+        scenario = Scenario("", {"duration_s": 123, "score": [60, 120]}, [])
+        write_plant(crowd(100, 8, 10, 1.5, (4000, 250, 1000, 0.999, 3)), {"s": scenario}, self.scratch)
+        expect_on_some_seeds(lambda seed: float(self.simulate(".", "scenarios/s.toml", seed)["by_priority"]["0"]),
+                             Gate(16, most_wrong=6), right=at_least(0.97), at_worst=at_least(0), search_to=80)
 
     def test_sensors_over_their_rate_cost_priority_0_nothing(self) -> None:
         plant = crowd(50, 5, 6, 2, (1000, 1000, 250, 0.95, 2))
