@@ -31,7 +31,10 @@ Now each node begins on another channel, long rounds have a silence in which eve
 | halls | share | priority 0 | loops held |
 |---|---|---|---|
 | 24 that it was tuned on, in a first form | +1.5 ± 0.7 | +0.1 ± 0.1 | +1.0 ± 2.6 |
-| 10 unseen, as kept | +1.5 ± 1.4 | 0.0 | +1.2 ± 2.9 |
+| 18 unseen, in that form | +2.5 ± 1.6 | +0.1 ± 0.6 | +0.7 ± 1.9 |
+| the same 18, as kept | +1.7 ± 1.8 | +0.1 ± 0.4 | -2.8 ± 2.4 |
+
+The last row's runs range from -11 to +27, so it proves little alone. The gain is under the 2 points that better links were to bring. It is kept because the old figure was wrong, and it takes no air.
 
 **What failed.** The first form took the frames of joining nodes for noise. A small plant's first ten rounds pass while nodes still call and announce. A scan then cleared the false noise after 17 s, and that ordered a new plan.
 In `OneWayLink`, 60 seeds of 100 then lost their valve for good. Bursts now count only 0.8 s or more after the last call. **Why a second plan loses a valve whose link works one way was not traced.**
