@@ -54,7 +54,7 @@ In a live run of the pilot, two gateways lost power in turn, one with its disk, 
 
 | tried | sites | share | why not |
 |---|---|---|---|
-| Bundles wherever the path is not crowded too, with plans made for bare receipts' size (the commit "Bundle receipts everywhere, and plan for bare ones") | six cuts with one radio | +0.1 ± 0.6, and loops -13 ± 4 | 96% of their commands already met a crowded path. An earlier estimate of 3 more points came from one run |
+| Bundles wherever the path is not crowded too, with plans made for bare receipts' size (the commit "Bundle receipts everywhere, and plan for bare ones") | six cuts with one radio | +0.1 ± 0.6, and loops -13 ± 4 | 96% of their commands already met a crowded path. An earlier estimate of 3 more points did not hold |
 | Bundles everywhere, with all receipts bare | twelve skids of `any` | +4.6 ± 2.6 against whole receipts | It was not measured apart from bare receipts. Receipts within D fell from 24% to 7% |
 | Bundles of five, with plans made for their size | eight lossy skids | about -2, within the noise | A lost bundle is five misses running |
 | A shorter serial in commands | not built | about 1% of a lone radio's time (worked out) | A frame of commands has 1.5 of them, so its own overhead is most of its cost |

@@ -37,9 +37,15 @@ The forms differ by less than their errors. Failed tries were chosen because the
 | eight skids with a tenth of all frames lost | +3.0 ± 1.2 | +1.4 ± 1.4 | **+2.0 ± 0.9**, from 1.0 |
 | four skids that lose a gateway | +1.9 ± 1.3 | +1.1 ± 1.5 | +1.0 ± 2.4, from 24 |
 
+**On 20 plants that had not been run,** the product gained **12.5 ± 3.6** from 57.2, with bare receipts in doubt as part of the change. Priority 0 gained 12.2 ± 3.7, loops 8 ± 6 and what is on time 10.2 ± 2.9.
+The valves that failed safe fell from 21.5% to 9%. The worst plant lost 5.6.
+
+`time_to_mark.py` then marked the valve within 2 s in 97% of 65 trials. Its sensors had 94 to 100%.
+
 ## The cost
 
 A thinned valve fails safe if it loses two commands running, where it could lose seven or more before. So more marked valves fail safe where the band is only just short, and far fewer where it had collapsed.
+A gateway goes by the default watchdog, so a thinned valve with a shorter one fails safe sooner.
 
 ## What stands in the way
 
