@@ -47,6 +47,8 @@ and all six gateways were restarted at 72 s. The two builds took turns, three ru
 | time away, as printed | 58 to 87 ms, which left the links out | 6 to 11 ms |
 
 Hosts were 0.5 to 0.6 ms late at p99 afterwards. That counts devices and gateways together, and is as low for 0.4.0, so it says little of the gateways' loops.
+Those were read from the metrics in one more run, at 384777d7, with Marrowind started in parts on a machine whose host took 1.1 of its 32 cores. Each gateway was away for 6 to 8 ms, and no valve was marked.
+In the 22 s from the restart, one in 8,000 commands missed, and no second's p99 was above 1.9 ms at any gateway. A sample of each restart's own second was not taken.
 
 The pilot in its alarm, with gateways that run by themselves, was restarted ten times in a run. That was on five cores of a busy machine, with the builds in turn:
 
@@ -69,7 +71,16 @@ They are from a machine whose host took 3.5 of its 32 cores, and on which the lo
 | only changes told to peers | ten copies of the whole plant. Not timed |
 
 The third was a wrong guess put right. The first version had only the others, and its new program still stalled twice for about 30 ms: each peer's layout and readiness made the courier look at every device again, in a slice after every message.
-That version marked about 100 valves in one restart on that machine, with a profiler running, and about 20 in the next.
+With that version, valves were marked 105 times in one restart on that machine, with a profiler running, and 18 times in the next.
+
+## A power dip and an `apply`, live
+
+One run of Marrowind's alarm at fd667380, on a machine whose host took 0.3 of its 32 cores:
+
+- **An `apply` that added one sensor** marked no valve in 45 s, and no second lost over 1.3% of its readings. The sensor was refused, as its path was too slow. A tester had once seen half a second lost 22 s after such an `apply` on 0.4.0. That did not show, and was not traced.
+  Three gateways were 9 to 16 ms late at p99 in the second in which they took the new lists.
+- **Half of the devices' processes were killed,** and `run` started them again. Half of the readings came after 7 s, 90% after 16 s and 97% after 23 s. Commands passed again after 19 s, and 2,475 of 2,581 flows were admitted after 40 s.
+  The gateways' loops were up to 7.7 ms late at p99 for 3 s, and mostly under 1 ms from then on. So the recovery waits for the mesh and not for the processes. Nothing was changed for it.
 
 ## What still grows with the plant
 
