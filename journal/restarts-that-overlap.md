@@ -48,7 +48,7 @@ and all six gateways were restarted at 72 s. The two builds took turns, three ru
 
 Hosts were 0.5 to 0.6 ms late at p99 afterwards. That counts devices and gateways together, and is as low for 0.4.0, so it says little of the gateways' loops.
 Those were read from the metrics in one more run, at 384777d7, with Marrowind started in parts on a machine whose host took 1.1 of its 32 cores. Each gateway was away for 6 to 8 ms, and no valve was marked.
-In the 22 s from the restart, one in 8,000 commands missed, and no second's p99 was above 1.9 ms at any gateway. A sample of each restart's own second was not taken.
+In the 22 s from the restart, one in 8,000 commands missed, and no second's p99 was above 1.9 ms at any gateway. That includes each new program's first second, but not its deputy's.
 
 The pilot in its alarm, with gateways that run by themselves, was restarted ten times in a run. That was on five cores of a busy machine, with the builds in turn:
 
