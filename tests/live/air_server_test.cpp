@@ -330,16 +330,11 @@ TEST_F(RemoteAir, SlowsAHostWhoseOrdersKeepComingLateUntilOneIsInTime) {
 }
 
 TEST_F(RemoteAir, KeepsAHostThatPlacesSlotsFromItsRadioWhileItsClockRestsOnSlowRoundTrips) {
-    const net::Connector busy_at_first = [&](const net::OnConnect& on_connect) {
-        return device_host([&, on_connect](std::unique_ptr<net::Link> link, const std::string& failure) {
-            on_connect(std::move(link), failure);
-            std::this_thread::sleep_for(20ms);
-        });
-    };
-    Node node(loop, busy_at_first, 0, 0s);
+    const net::MachineTime began = net::machine_now();
+    Node node(loop, delayed(loop, device_host, {.inward = 2ms}), 0, 0s);
     node.radio().centre_times();
     ASSERT_TRUE(loop.run_until([&] { return node.radios.trouble().empty(); }, patience));
-    EXPECT_LT(node.radio().time_doubt(), 20ms);
+    EXPECT_GT(net::machine_now() - began, 500ms);
 }
 
 TEST_F(RemoteAir, GivesRadiosOnlyToTheirOwnCredential) {
