@@ -14,5 +14,5 @@
 | and turns | | 14 |
 
 - **A wrong belief.** The 9 of 9 passed for a fix, until the live script failed twice. It runs for longer.
-- **What is left.** In the simulated runs that were read, priority 0 is no longer shed. But the relay that the crowd shares goes silent for tens of seconds, probably since their tries collide, which no rank prevents. In those two, 8 to 20 of the eighty were admitted just before, and those send all the time. Live, on a heavily loaded machine, the script showed it in four runs of five, and in one of them priority 0 lost everything. The control passed. That was not traced.
+- **What is left.** In the simulated runs that were read, priority 0 is no longer shed. But the relay that the crowd shares goes silent for tens of seconds, probably since their tries collide, which no rank prevents. In those two, 8 to 20 of the eighty were admitted just before, and those send all the time. Live, on a heavily loaded machine, the script showed it in four runs of five. Priority 0 missed 5, 84, 362, 472 and 600 readings of 600, and 312 and 325 before any change. So live it is no better on average, and sometimes worse. The control passed. That was not traced.
 - **Tests.** `SmallBudget.*` and `test_heartbeats_of_refused_sensors_cost_priority_0_nothing`. `test_known_issue_their_heartbeats_never_cut_its_relay_off` shows what is left.
