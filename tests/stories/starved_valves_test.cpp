@@ -100,6 +100,17 @@ TEST_F(StarvedValves, LesserOnesWithTinyBudgetsTakeNoTrialsThatGetAVitalOneMarke
                          {.right = testing::Eq(1), .at_worst = testing::Eq(0)});
 }
 
+// A gateway thins its spare commands, so it can pass only a trial that has air.
+TEST_F(StarvedValves, AVeryFastLesserOneReturnsAfterAnOutage) {
+    two_gateways();
+    const FlowId valve =
+        flow(1, 0, {.direction = Direction::down, .period = 20ms, .deadline = 250ms, .q = 0.99, .priority = 2});
+    happens(30s, 500ms, event::Pause{{device_of(valve)}});
+    begin(113s);
+    end();
+    EXPECT_TRUE(held(valve, 100s, 110s));
+}
+
 TEST_F(StarvedValves, AVitalOneGetsItsCommandsThoughLesserOnesKeepItsRelayBusy) {
     const FlowId vital = valve_among_sensors(250ms, 250ms, 0.99, 120ms);
     ten_lesser_valves(0.9);

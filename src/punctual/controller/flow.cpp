@@ -318,8 +318,13 @@ Cause Flow::run_trial(Lookout& lookout, Cause trouble) {
     constexpr Duration receipts_way = 200ms;
     const bool is_valve = spec_.direction == Direction::down;
     const bool outruns_answers = is_valve && budget_ * pace_.declared() <= spec_.deadline + receipts_way;
-    const bool lacks_answers = trouble == Cause::budget_spent && is_valve && !outruns_answers &&
-                               budget_left() >= reserve(budget_) && may_overdraw(lookout);
+    const bool unanswered =
+        trouble == Cause::budget_spent && is_valve && budget_left() >= reserve(budget_) && may_overdraw(lookout);
+    const bool lacks_answers = unanswered && !outruns_answers;
+    // Each answer would else begin a new trial, with air. It keeps that for as long as one answer may take.
+    const bool takes_turns = unanswered && outruns_answers && spec_.priority > 0;
+    if (spare_) trial_.on_spare(around_.now);
+    if (takes_turns) trial_.rest_after(spec_.deadline + receipts_way, around_.now, ledger_);
     if (lacks_answers) {
         trial_.on_unanswered(around_.now, ledger_);
     } else if (trouble == Cause::none || only_warned ||
@@ -331,10 +336,8 @@ Cause Flow::run_trial(Lookout& lookout, Cause trouble) {
     }
     // A relay is deaf while it passes a command on, so commands may be why a hop warns. There only priority 0 keeps its
     // air, at any pace.
-    const bool keeps_air = warned && is_valve ? spec_.priority == 0 : only_warned || lacks_answers;
-    // Each answer would begin a new trial, with no rest. So a lesser valve then has to prove itself in spare room.
-    const bool stays_spare = spare_ && outruns_answers && spec_.priority > 0;
-    spare_ = stays_spare || is_spare(lookout, keeps_air ? Cause::none : trouble);
+    const bool keeps_air = warned && is_valve ? spec_.priority == 0 : only_warned || lacks_answers || takes_turns;
+    spare_ = is_spare(lookout, keeps_air ? Cause::none : trouble);
     // A small budget is the first rule that lost messages trip, but a larger one would not help.
     if (trouble == Cause::budget_spent && budget_left() >= reserve(budget_) && trial_.loses_most())
         return Cause::missing;

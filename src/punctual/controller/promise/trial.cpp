@@ -36,9 +36,16 @@ void Trial::on_unanswered(Instant now, const Ledger& ledger) {
     const Instant served_from = running() ? turn_.served_from : now;
     stop(now);
     run(now);
-    // The longer it has gone without answers, the less of the others' air it takes.
-    const Duration rest = std::max(ledger.trial(), std::min(lost_, longest_rest_without_answers));
-    turn_.served_from = now >= served_from + timing::time_to_serve_slow ? now + rest : served_from;
+    turn_.served_from = now >= served_from + timing::time_to_serve_slow ? now + rest_length(ledger) : served_from;
+}
+
+void Trial::rest_after(Duration served, Instant now, const Ledger& ledger) {
+    if (now >= rests_until_ + served) rests_until_ = now + rest_length(ledger);
+}
+
+// The longer it has gone without answers, the less of the others' air it takes.
+Duration Trial::rest_length(const Ledger& ledger) const {
+    return std::max(ledger.trial(), std::min(lost_, longest_rest_without_answers));
 }
 
 void Trial::on_time(double q, const Ledger& ledger) {

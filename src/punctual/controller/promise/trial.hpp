@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "punctual/controller/lookout.hpp"
@@ -34,6 +35,11 @@ public:
     /// A budget's worth of a valve's commands have no answer. The trial starts again but keeps its air, without which
     /// no answer might ever come.
     void on_unanswered(Instant now, const Ledger& ledger);
+    /// Once it has been `served` air for that long, leaves it only spare room for a while, however often it starts
+    /// again.
+    void rest_after(Duration served, Instant now, const Ledger& ledger);
+    /// It has had only spare room until now.
+    void on_spare(Instant now) { rests_until_ = std::max(rests_until_, now); }
 
     /// A calm that is long past must not pay for a path that is bad now, so it keeps no more than its stake.
     void on_time(double q, const Ledger& ledger);
@@ -45,7 +51,7 @@ public:
     bool passed(Lookout& lookout, const Ledger& ledger, Risk risk) const;
     /// A trial is given air like a promise. One that fails all the same then goes on for its length in spare room, so
     /// a hopeless flow takes ever less from the others, and one that only lacked room gets its turn.
-    bool resting(Lookout& lookout) const { return !lookout.passed(turn_.served_from); }
+    bool resting(Lookout& lookout) const { return !lookout.passed(std::max(turn_.served_from, rests_until_)); }
     [[nodiscard]] double earned() const { return turn_.earned; }
     [[nodiscard]] bool running() const { return turn_.since.has_value(); }
     /// Whether it was misses that last made it start again.
@@ -66,6 +72,7 @@ private:
     };
 
     [[nodiscard]] Duration least_length(Risk risk) const;
+    [[nodiscard]] Duration rest_length(const Ledger& ledger) const;
 
     Turn turn_;
     bool last_on_time_ = false;
@@ -74,6 +81,7 @@ private:
     Duration lost_{};       ///< The time that its misses fill.
     Duration link_wait_{};  ///< After the last word of a weak link. It grows with the time for which there was one.
     Instant weak_at_ = long_ago;
+    Instant rests_until_ = long_ago;
 };
 
 }  // namespace punctual::control
