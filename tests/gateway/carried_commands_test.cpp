@@ -186,6 +186,14 @@ TEST_F(CarriedCommand, IsWarnedOfIfTheLastGatewayFailsWithItsControllerLongAfter
     EXPECT_TRUE(warns(1));
 }
 
+TEST_F(CarriedCommand, IsWarnedOfIfTheLastGatewayFailsWithItsControllerJustAfterTheOthersHaveStoppedInOrder) {
+    for (const std::size_t gateway : {1, 2}) cluster.stop(gateway);
+    cluster.run_for(100ms);
+    sent_at = cluster.utc();
+    crash_with({0, 1, 2});
+    EXPECT_TRUE(warns(1));
+}
+
 TEST_F(CarriedCommand, IsWarnedOfIfItsGatewayIsCutOffWithItsController) {
     cluster.partition({0, cluster.client()});
     cluster.send(0, wire::Command{valve, 8, {1, 2, 3, 4, 5}, cluster[0].now() + 60ms, true});

@@ -157,13 +157,13 @@ std::vector<wire::HistoryRow> SilentControllers::tick(Instant now, bool can_stor
         // A peer that still heard it may be about to prove cut off.
         if (!known.valves.empty() && now < known.heard_anywhere + sure_silence) continue;
         const Verdict verdict = ask_peers(now, instance, known);
-        if (verdict.is_silent && can_store && !misses_a_controller(now)) {
-            rows = rows_of(now, known, verdict.heard_at);
-            if (auto warning = warning_of(now, instance, known))
-                std::ranges::move(written_.warn(std::move(*warning)), std::back_inserter(rows));
-        } else if (!verdict.is_settled) {
-            continue;
-        }
+        const bool writes_marks = verdict.is_silent && can_store && !misses_a_controller(now);
+        // Peers that have forgotten the controller have written its marks, but no warning of what only this one knows.
+        const bool may_warn = writes_marks || has_failed_unseen(instance, known);
+        if (!writes_marks && (!verdict.is_settled || (may_warn && !can_store))) continue;
+        if (writes_marks) rows = rows_of(now, known, verdict.heard_at);
+        if (auto warning = may_warn ? warning_of(now, instance, known) : std::nullopt)
+            std::ranges::move(written_.warn(std::move(*warning)), std::back_inserter(rows));
         known.flows = known.valves = {};
         known.keep_until = now + time_to_settle;
         save_at_ = now;
@@ -212,13 +212,21 @@ void SilentControllers::note_failed_gateways(Instant now, std::uint64_t instance
 bool SilentControllers::may_lack_commands(Instant now, std::uint64_t instance, const Known& silent) const {
     if (silent.failed.size() > 1 || silent.may_be_cut_off_with_one) return true;
     const auto is_away = [now](const Ring::Member& member) { return !member.answers(now); };
-    // A peer with a new disk has no copies, and can't say that it has failed.
-    const auto knows_of_it = [instance](const Ring::Member& member) {
-        return std::ranges::count(member.pong.silences, instance, &wire::ControllerSilence::controller) > 0 ||
-               std::ranges::count(member.pong.written, instance, &wire::WrittenTo::controller) > 0;
+    return has_failed_unseen(instance, silent) ||
+           (silent.failed.contains(ring_.self()) && std::ranges::any_of(ring_.others(), is_away));
+}
+
+bool SilentControllers::has_failed_unseen(std::uint64_t instance, const Known& silent) const {
+    const auto own = silent.failed.find(ring_.self());
+    // A peer that has started since may have been off, or have failed too, without knowing what it missed. A failure's
+    // date can be a note's period late.
+    const auto has_its_copies = [&](const Ring::Member& member) {
+        const wire::Pong& pong = member.pong;
+        return pong.ping_sent_at - pong.up_for + note_period < own->second &&
+               (std::ranges::count(pong.silences, instance, &wire::ControllerSilence::controller) > 0 ||
+                std::ranges::count(pong.written, instance, &wire::WrittenTo::controller) > 0);
     };
-    return silent.failed.contains(ring_.self()) &&
-           (std::ranges::any_of(ring_.others(), is_away) || std::ranges::none_of(ring_.others(), knows_of_it));
+    return own != silent.failed.end() && std::ranges::none_of(ring_.others(), has_its_copies);
 }
 
 std::optional<Instant> SilentControllers::written_to(std::uint64_t instance, const Known& known) const {

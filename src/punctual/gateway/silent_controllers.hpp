@@ -31,6 +31,7 @@ public:
     /// For `wire::Pong`.
     [[nodiscard]] std::vector<wire::ControllerSilence> silences(Instant now) const;
     [[nodiscard]] const std::vector<wire::WrittenTo>& written() const { return written_.words(); }
+    [[nodiscard]] Duration up_for(Instant now) const { return now - started_at_; }
     /// Call it at each beat. Gives the rows to store now, of one controller at a time, and none unless the
     /// gateway `can_store` them.
     std::vector<wire::HistoryRow> tick(Instant now, bool can_store);
@@ -69,6 +70,8 @@ private:
     [[nodiscard]] bool may_have_unsaved_commands(Instant now, const Known& known) const;
     void note_failed_gateways(Instant now, std::uint64_t instance, Known& silent) const;
     [[nodiscard]] bool may_lack_commands(Instant now, std::uint64_t instance, const Known& silent) const;
+    /// Whether this gateway failed while the controller held valves, and no peer that knows of it has run since before.
+    [[nodiscard]] bool has_failed_unseen(std::uint64_t instance, const Known& silent) const;
     /// On this gateway's clock.
     [[nodiscard]] std::optional<Instant> written_to(std::uint64_t instance, const Known& known) const;
     [[nodiscard]] std::optional<WrittenCommands::Warning> warning_of(Instant now, std::uint64_t instance,

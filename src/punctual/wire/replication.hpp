@@ -98,9 +98,11 @@ struct Pong {
     bool unenrolled = false;
     std::vector<ControllerSilence> silences;
     std::vector<WrittenTo> written;
+    Duration up_for{};  ///< Since the sender's own start.
     static auto fields(auto& self) {
         return std::tie(self.ping_sent_at, self.utc, self.disk, self.controllers, self.crowded, self.running_for,
-                        self.lacks_radios, self.former_dates, self.unenrolled, self.silences, self.written);
+                        self.lacks_radios, self.former_dates, self.unenrolled, self.silences, self.written,
+                        self.up_for);
     }
 };
 
