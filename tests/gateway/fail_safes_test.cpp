@@ -137,6 +137,19 @@ TEST_F(RemovedValve, ThatGoesWithItsDeviceLeavesAWarningForJustThatTime) {
     EXPECT_EQ(warnings(10s), 0);
 }
 
+TEST_F(RemovedValve, WithALongWatchdogIsWarnedOfUntilThatHasRunOut) {
+    cluster.directory.instruments.add({.flow = valve, .watchdog = 20s});
+    ++cluster.directory.version;
+    cluster.act(0, [&](WiredSide& side, Instant now) { side.follow(now, cluster.directory); });
+    cluster.run_for(1s);
+    obey(0);
+    cluster.directory.instruments = {};
+    remove(true);
+    cluster.run_for(30s);
+    EXPECT_EQ(warnings(19500ms), gateways);
+    EXPECT_EQ(warnings(25s), 0);
+}
+
 TEST_F(RemovedValve, IsWarnedOfUntilItReportsToAnyGateway) {
     obey(0);
     remove(false);

@@ -72,7 +72,10 @@ std::vector<wire::HistoryRow> RemovedValves::review(Instant now, const std::vect
             });
         } else if (std::ranges::count(warnings_, receipt.flow, &wire::HistoryRow::flow) == 0 &&
                    now >= warn_at_.try_emplace(receipt.flow, now + time_to_report).first->second) {
-            const auto [from, to] = std::minmax({receipt.at, ports_.clock.utc(now)});
+            // Its last commands may have had no receipt.
+            const UtcTime removed = ports_.clock.utc(now - time_to_report);
+            const Duration may_act_for = std::max(time_to_report, ports_.valves.last_watchdog(receipt.flow) + 1s);
+            const auto [from, to] = std::minmax({receipt.at, removed + may_act_for});
             rows.push_back(wire::dropped_row(receipt.flow, wire::RowKind::fail_safe, {from, to}));
             rows.back().text = "removed";
             warnings_.push_back(rows.back());

@@ -65,6 +65,8 @@ void ValveMemory::note_replacements(Instant now) {
         devices[device.address] = std::uint64_t{number(device.address)} << 32 | device.hardware;
     for (const auto& [name, loop, spec] : lists.flows) {
         if (spec.direction != Direction::down) continue;
+        const Duration listed = lists.instruments.of(spec.id).watchdog;
+        watchdogs_[spec.id] = listed > 0us ? listed : default_watchdog(spec);
         const std::uint64_t present = devices[spec.device];
         if (std::exchange(hardware_.try_emplace(spec.id, present).first->second, present) == present) continue;
         saved_to_ = ~LogPosition{0};
@@ -175,6 +177,11 @@ wire::FailSafes ValveMemory::recall_removed(Instant now) const {
         if (ports_.directory.find(flow) == nullptr) add_to(known, now, valve);
     }
     return known;
+}
+
+Duration ValveMemory::last_watchdog(FlowId valve) const {
+    const auto known = watchdogs_.find(valve);
+    return known != watchdogs_.end() ? known->second : 0us;
 }
 
 wire::FailSafes ValveMemory::recall(Instant now) const {

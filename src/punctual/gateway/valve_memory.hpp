@@ -35,6 +35,8 @@ public:
     /// All that it has of the listed valves.
     [[nodiscard]] wire::FailSafes recall(Instant now) const;
     [[nodiscard]] wire::FailSafes recall_removed(Instant now) const;
+    /// By the last lists that had the valve. Zero if none has since this gateway's start.
+    [[nodiscard]] Duration last_watchdog(FlowId valve) const;
     /// Tells clients what copies have shown, in case they lack a link to the gateway that heard it, and saves the note.
     void tick(Instant now);
 
@@ -67,6 +69,7 @@ private:
     Ports ports_;
     std::map<FlowId, Valve> valves_;
     std::map<FlowId, std::uint64_t> hardware_;  ///< Which device each valve is, by the lists with `stamp_`.
+    std::map<FlowId, Duration> watchdogs_;
     wire::DirectoryStamp stamp_;
     std::map<FlowId, Instant> pass_on_at_;
     Instant save_at_;
