@@ -7,7 +7,7 @@ namespace punctual {
 
 /// The first byte of every message. Releases that differ in it can't work together, so raising it stops users' plants.
 /// Keep to the rules of tagged.hpp instead.
-inline constexpr std::uint8_t wire_version = 6;
+inline constexpr std::uint8_t wire_version = 7;
 
 /// Set for a protocol whose reader neither stores nor rewrites what it is sent.
 template <class Protocol>
