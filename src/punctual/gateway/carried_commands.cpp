@@ -39,6 +39,7 @@ void CarriedCommands::add(Instant now, const Clients::Client& issuer, const Flow
 }
 
 void CarriedCommands::add_copy(Instant now, wire::CarriedCommand command) {
+    if (is_closed_) unsaved_.push_back(command);
     new_page_.push_back(keep({.controller = command.controller,
                               .sent_by = command.sent_by,
                               .forget_at = now + command.outcome_within + writing_time,
@@ -102,16 +103,20 @@ void CarriedCommands::tick(Instant now) {
     for (const Clients::Client& client : ports_.clients.all()) {
         if (client.listens(now)) written[client.hello->controller] = client.written_before;
     }
+    const auto is_written = [&](const auto& command) {
+        const auto issuer = written.find(command.controller);
+        return issuer != written.end() && command.sent_by && *command.sent_by < issuer->second;
+    };
+    std::erase_if(unsaved_, is_written);
     for (auto& [name, page] : pages_) {
         std::vector<wire::HistoryRow> orphans;
         for (const Commands::iterator entry : page) {
             Carried& command = entry->second;
             if (command.has_row) continue;
-            const auto issuer = written.find(command.controller);
-            if (issuer != written.end() && command.sent_by && *command.sent_by < issuer->second) {
+            if (is_written(command)) {
                 // Until then this gateway's disk may prove to have failed to take the row.
                 command.has_row = now >= command.forget_at;
-            } else if (issuer == written.end() || now >= command.store_at) {
+            } else if (!written.contains(command.controller) || now >= command.store_at) {
                 command.has_row = true;
                 orphans.push_back(command.row);
             }
@@ -120,6 +125,11 @@ void CarriedCommands::tick(Instant now) {
         ports_.replicator.add(now, orphans, {});
     }
     forget_old(now, learnt_);
+}
+
+void CarriedCommands::close(Instant now) {
+    tick(now);
+    is_closed_ = true;
 }
 
 void CarriedCommands::forget_old(Instant now, Page& page) {

@@ -38,8 +38,12 @@ public:
     /// Null if it is not known. Of several commands with that serial, it is the one that was learnt last.
     [[nodiscard]] const Payload* payload_of(FlowId flow, Serial serial) const;
     [[nodiscard]] wire::KnownCommands answer(const wire::CommandsWanted& wanted) const;
-    /// Call it at each beat, and before the disk is closed.
+    /// Call it at each beat.
     void tick(Instant now);
+    /// The disk is about to be closed.
+    void close(Instant now);
+    /// Those that have come since then, and that their controllers have not written. The next start has to keep them.
+    [[nodiscard]] const std::vector<wire::CarriedCommand>& unsaved() const { return unsaved_; }
 
 private:
     struct Carried {
@@ -64,6 +68,8 @@ private:
     Page new_page_;
     /// Each has the commands of one beat, and is written once, as the note of that name.
     std::map<std::string, Page> pages_;
+    bool is_closed_ = false;
+    std::vector<wire::CarriedCommand> unsaved_;
 };
 
 }  // namespace punctual

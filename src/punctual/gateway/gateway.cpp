@@ -169,9 +169,9 @@ void Gateway::hand_over(Instant now) { logic_->root.hand_over(now); }
 
 bool Gateway::has_handed_over(Instant now) const { return logic_->root.has_handed_over(now); }
 
-void Gateway::close_disk(Instant now) {
+void Gateway::close_disk(Instant now, bool restarts) {
     logic_->root.begin_parting(now);
-    logic_->wired.close_disk(now);
+    logic_->wired.close_disk(now, restarts);
 }
 
 bool Gateway::disk_closed() const { return logic_->wired.disk_closed(); }
@@ -188,12 +188,14 @@ Buffer Gateway::leave(Instant now, Instant since) const {
                                               .on_air = logic_->wired.on_air(),
                                               .serving = counters().serving,
                                               .mesh = logic_->root.place(since),
-                                              .company = logic_->wired.company(now)}));
+                                              .company = logic_->wired.company(now),
+                                              .commands = logic_->wired.unsaved_commands()}));
 }
 
 Gateway::Resumption Gateway::resume(Instant now, ByteView place, bool takes_over, ByteView earlier_place) {
     const std::optional<SavedPlace> saved = read_place(place);
     const std::optional<SavedPlace> earlier = read_place(earlier_place);
+    if (saved) logic_->wired.keep_commands(now, saved->commands);
     if (!saved || (!earlier && !earlier_place.empty()))
         return {.obstacle = "what it left is damaged, or of another release"};
     if (saved->boot_count != logic_->boot_count_before) return {.obstacle = "another start has come between"};

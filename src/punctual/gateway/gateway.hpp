@@ -69,8 +69,8 @@ public:
     /// As in `mesh::Root`. Only a gateway that is to stay away takes this step.
     void hand_over(Instant now);
     [[nodiscard]] bool has_handed_over(Instant now) const;
-    /// Stores nothing more, and serves on with its peers' disks.
-    void close_disk(Instant now);
+    /// Stores nothing more, and serves on with its peers' disks. Unless it `restarts`, it takes no more commands.
+    void close_disk(Instant now, bool restarts);
     /// Whether the last write has been answered.
     [[nodiscard]] bool disk_closed() const;
     /// Whether this is a good moment to take its radios away: it holds no command.

@@ -4,6 +4,7 @@
 #include "punctual/gateway/plant_clock.hpp"
 #include "punctual/mesh/root.hpp"
 #include "punctual/wire/core_fields.hpp"
+#include "punctual/wire/replication.hpp"
 
 namespace punctual {
 
@@ -17,10 +18,11 @@ struct SavedPlace {
     bool serving = false;
     MeshPlace mesh;
     Company company;
+    std::vector<wire::CarriedCommand> commands;  ///< Those that came after its disk was closed.
 
     static auto fields(auto& self) {
         return std::tie(self.boot_count, self.left_at, self.left_at_utc, self.plant_time, self.on_air, self.serving,
-                        self.mesh, self.company);
+                        self.mesh, self.company, self.commands);
     }
 };
 

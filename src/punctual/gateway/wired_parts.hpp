@@ -123,6 +123,7 @@ struct WiredSide::Parts {
     static constexpr Duration oldest_plant = std::chrono::years{20};
     Instant plant_started;  ///< Some gateway has been running ever since.
     Instant radios_lost_at = never;
+    bool carries_commands = true;
     Instant tick_at;
     Instant share_at;
 };

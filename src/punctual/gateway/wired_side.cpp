@@ -419,10 +419,12 @@ void WiredSide::follow(Instant now, const Directory& given) {
 
 wire::Renewal WiredSide::follow(wire::FolderSecrets secrets) { return parts_->renewals.on_folder(std::move(secrets)); }
 
-void WiredSide::close_disk(Instant now) {
+void WiredSide::close_disk(Instant now, bool restarts) {
     parts_->audit.close(now);
-    parts_->carried.tick(now);
-    parts_->silent_controllers.close(now);
+    parts_->carried.close(now);
+    // Its peers may be closing their disks too. One that carries on counts as failed until those rows are written.
+    parts_->carries_commands = restarts || parts_->log.health_as_keeper(now) == wire::DiskHealth::failed;
+    if (!parts_->carries_commands) parts_->silent_controllers.close(now);
     parts_->boots.close();
     parts_->serial_blocks.save_all();
     parts_->checkpoints.close();
@@ -431,6 +433,12 @@ void WiredSide::close_disk(Instant now) {
     parts_->clients.begin_parting();
     for (const Clients::Client& client : parts_->clients.all()) parts_->send_pulse(now, client, parts_->obstacle(now));
     parts_->advance(now);
+}
+
+std::vector<wire::CarriedCommand> WiredSide::unsaved_commands() const { return parts_->carried.unsaved(); }
+
+void WiredSide::keep_commands(Instant now, const std::vector<wire::CarriedCommand>& commands) {
+    for (const wire::CarriedCommand& command : commands) parts_->carried.add_copy(now, command);
 }
 
 bool WiredSide::disk_closed() const { return parts_->log.closed(); }

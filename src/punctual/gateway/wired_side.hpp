@@ -8,6 +8,7 @@
 #include "punctual/gateway/plant_clock.hpp"
 #include "punctual/gateway/store.hpp"
 #include "punctual/mesh/root.hpp"
+#include "punctual/wire/replication.hpp"
 #include "punctual/wire/wire.hpp"
 
 namespace punctual {
@@ -86,8 +87,12 @@ public:
     /// Tells it which keys and certificates its folder has. Returns what the folder should have.
     wire::Renewal follow(wire::FolderSecrets secrets);
 
-    /// Stops storing.
-    void close_disk(Instant now);
+    /// As in `Gateway`.
+    void close_disk(Instant now, bool restarts = false);
+    /// The commands that it has carried or been sent since then, and that may be on no disk.
+    [[nodiscard]] std::vector<wire::CarriedCommand> unsaved_commands() const;
+    /// Takes those of the last start.
+    void keep_commands(Instant now, const std::vector<wire::CarriedCommand>& commands);
     [[nodiscard]] bool disk_closed() const;
     [[nodiscard]] bool drained() const;
     /// Whether its boot count has been confirmed.

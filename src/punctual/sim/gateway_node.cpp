@@ -66,7 +66,7 @@ void GatewayNode::begin_planned_stop() {
     if (!running()) return;
     leaves_at_ = agenda().now() + stopping_time;
     call([this](Instant now) {
-        gateway_->close_disk(now);
+        gateway_->close_disk(now, true);
         parting_ = {now, gateway_->leave(now)};
     });
     agenda().at(leaves_at_ - parting_time, [this, planned = leaves_at_] {

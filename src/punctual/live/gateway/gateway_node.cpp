@@ -152,7 +152,7 @@ bool GatewayNode::free_boot_counter(Duration patience) {
     return false;
 }
 
-bool GatewayNode::put_away(Duration patience) {
+bool GatewayNode::put_away(Duration patience, bool restarts) {
     net::Loop& loop = waker_.loop();
     const net::Ticker look_again(loop, 1ms, [] {});
     const auto closed = [this] { return closing_.wait_for(0s) == std::future_status::ready; };
@@ -165,7 +165,7 @@ bool GatewayNode::put_away(Duration patience) {
     });
     if (!loop.run_until([this] { return boot_counter_.give_back(); }, patience)) return false;
     boot_file_.let_go();
-    waker_.enter([this](Instant now) { gateway_.close_disk(now); });
+    waker_.enter([&](Instant now) { gateway_.close_disk(now, restarts); });
     if (!loop.run_until([this] { return gateway_.disk_closed(); }, patience)) return false;
     closing_ = store_.close();
     if (!loop.run_until(closed, patience)) return false;

@@ -53,7 +53,8 @@ public:
     [[nodiscard]] bool has_handed_over() { return gateway_.has_handed_over(waker_.clock().now()); }
     /// Frees all that the next start needs in order to load, and ends every other thread. It serves meanwhile, and
     /// can go on afterwards with its peers' disks. False if `patience` ran out, or the loop was stopped.
-    bool put_away(Duration patience);
+    /// Unless it `restarts`, it takes no more commands once its store is closed.
+    bool put_away(Duration patience, bool restarts);
     /// After that, for the process that is about to load the new program: leaves the bulk of its place.
     void leave_earlier_place(Instant now) const;
     /// For its deputy: serves until it is stopped, and leaves, or until it is relieved, and ends the process. That

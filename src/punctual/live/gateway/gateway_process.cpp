@@ -52,7 +52,7 @@ public:
             unreported_ = node.begin(takes_over, deputy.get());
         } catch (const std::runtime_error&) {
             // Otherwise the next start would take it for a crash, and doubt the history.
-            node.put_away(stop_patience);
+            node.put_away(stop_patience, false);
             throw;
         }
         Succession::complete();
@@ -82,7 +82,7 @@ private:
     }
 
     bool put_away(GatewayNode& node) {
-        if (supervisor_.finishing()) return node.put_away(stop_patience);
+        if (supervisor_.finishing()) return node.put_away(stop_patience, false);
         // The folder may be on the disk that hangs.
         std::future<void> reported;
         net::Timer overdue(loop_, [&] {
@@ -91,7 +91,7 @@ private:
             reported = std::async(std::launch::async, report_restart, folder_, RestartOutcome{false, why});
         });
         overdue.set_after(disk_patience);
-        if (node.put_away(restart_patience)) return true;
+        if (node.put_away(restart_patience, true)) return true;
         // It has been told to stop, and must not wait for that disk.
         if (reported.valid()) std::_Exit(0);
         return false;
