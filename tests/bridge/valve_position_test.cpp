@@ -109,6 +109,55 @@ TEST_F(ValvePosition, ACommandAfterItsRestartIsKnownAfterAPowerCutOfTheGateways)
     EXPECT_TRUE(has_last_confirmed());
 }
 
+class ChargeAfterAPowerCut : public ValvePosition, private ControlListener {
+protected:
+    /// The gateways are off from the 45th second to the 48th, and a controller starts in the 48th or the 44th.
+    void take_charge(DeviceIndexes also_off, TrueTime starts_at = TrueTime{48s}) {
+        also_off.insert(also_off.end(), {0, 1, 2});
+        begin(10min, {{45s, 3s, event::PowerOff{also_off}}});
+        simulation->run_until(TrueTime{42s});
+        simulation->controller().act([](ControlPort& port) { port.close(valve); });
+        simulation->run_until(starts_at);
+        sim::ControllerNode& next = simulation->add_controller({.name = "next"});
+        simulation->run_until(TrueTime{48s} + 300ms);
+        bool is_open = false;
+        while (!charge && simulation->now() < TrueTime{90s}) {
+            simulation->run_for(10ms);
+            next.act([&](ControlPort& port) {
+                if (!std::exchange(is_open, true)) {
+                    port.subscribe(*this);
+                    port.open(valve);
+                }
+                EXPECT_TRUE(charge || !port.status(valve).can_command());
+            });
+        }
+    }
+
+    std::optional<ChargeChange> charge;
+
+private:
+    using ControlListener::on_charge;
+    void on_charge(const ChargeChange& change) override { charge = change; }
+};
+
+TEST_F(ChargeAfterAPowerCut, HasNoLastConfirmedCommandIfTheValveWasOffToo) {
+    take_charge({device});
+    ASSERT_FALSE(stands_at_command);
+    EXPECT_FALSE(charge.value().last_confirmed);
+}
+
+TEST_F(ChargeAfterAPowerCut, HasTheLastConfirmedCommandIfTheValveRanOn) {
+    take_charge({});
+    ASSERT_TRUE(stands_at_command);
+    EXPECT_TRUE(charge.value().last_confirmed);
+}
+
+TEST_F(ChargeAfterAPowerCut, HasNoneEitherForAControllerThatRanOn) {
+    take_charge({device}, TrueTime{44s});
+    ASSERT_FALSE(stands_at_command);
+    EXPECT_FALSE(charge.value().last_confirmed);
+}
+
 TEST_F(ValvePosition, TheLastConfirmedCommandEndsWithAReplacementOfTheValve) {
     begin(10min, {{45s, 20s, event::PowerOff{{device}}}, {100s, 1s, event::PowerOff{{0, 1, 2}}}});
     ASSERT_TRUE(has_last_confirmed());
