@@ -25,6 +25,7 @@ Rows reach history only if a controller falls silent or does not write them, or 
 |---|---|---|
 | no gateway, or one whose links close | at both peers | has it |
 | an orderly stop of any gateways | on their disks | has it |
+| a restart of any gateways | on their disks, or [in their places](bugs/orderly-stop-loses-an-obeyed-command.md) | has it, and may warn |
 | two gateways or more that fail | perhaps only in their memory, for up to a beat and a sync | warns |
 | a gateway that falls silent with its links open | perhaps only there, since it may have been cut off first | warns |
 

@@ -70,6 +70,7 @@ TEST_F(CommandAtClosedDisks, IsWarnedOfIfAPowerCutEndsTheRestart) {
 
 TEST_F(CommandAtClosedDisks, IsNotLeftForTheNextStartOnceItsRowIsWritten) {
     close_disks_and_command(true);
+    ASSERT_EQ(cluster[0].side->unsaved_commands().size(), 1);
     cluster.partition({});
     cluster.send(0, wire::CommandsWritten{cluster.now() + 1s, {}});
     cluster.run_for(2 * beat_period);
