@@ -48,7 +48,10 @@ The simulator spends about 40 µs on a frame, with air and gateways. That is 1.6
 |---|---|---|
 | `marrowind-1000`, six processes of devices | 0 of 994 at 50 s | 986 at 30 s, all at 35 s |
 | Marrowind, in 16 processes and then in one | 0 of 2,580 at 45 s | 2,563 at 45 s. In an earlier run, 2,553 at 55 s and 2,573 at 60 s |
-| Marrowind, a `DeviceClient` and a local socket for each device | | 2,341 at 60 s, while the machine's host took 4.3 cores |
+| Marrowind, a `DeviceClient` and a local socket for each device | | 2,528 at 60 s, **which is 98% and misses the aim.** 2,341 while the machine's host took 4.3 cores |
+| `marrowind-1000`, a process and a TLS link for each device | | 989 at 35 s |
+
+At 9934f638, a second alarm of 30 s had a share of 0.997, with 16 flows and no valve marked. `marrowind-1000` under `run`, in 1,002 processes, had 0.997 in 10 s of its alarm, with hosts 4 ms late at p99.
 ## What was wrong
 
 A temporary patch counted each kind of order in the air, and how late each timed one came. `perf` at 25 kHz showed when one process of devices was busy for long.
