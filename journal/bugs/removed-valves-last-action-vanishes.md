@@ -14,3 +14,4 @@ In a plant of over three gateways, one may have an old receipt and none of what 
 **Left.** A device still does not send the saved actions of a valve that it no longer opens. They would need the flow's name and row, which its file no longer has. `FailSafeReports.KnownIssueOfAValveThatItsDeviceNoLongerOpensAreNeverSent` shows that.
 
 **Test.** `RemovedValve.*`.
+- **Then** its tester, a model, showed that the warning ended 5 s after the removal, while a valve with a long watchdog moved later. It now lasts until the watchdog of the last lists that had the valve has run out. A gateway that has started since does not know that watchdog, and an export's warning does not name the valve. `RemovedValve.WithALongWatchdogIsWarnedOfUntilThatHasRunOut`.
