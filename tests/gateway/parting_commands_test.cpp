@@ -8,12 +8,18 @@ namespace {
 /// The client holds the valve, and never writes its command's row.
 class CommandAtClosedDisks : public ::testing::Test {
 protected:
-    void close_disks_and_command(bool restarts) {
+    void hold_the_valve() {
         for (const std::size_t gateway : all) cluster.send(gateway, wire::Interests{{{valve, wire::Stance::holds, 1}}});
         cluster.run_for(5s);
+    }
+    void close_disks_and_command(bool restarts) {
+        hold_the_valve();
         for (const std::size_t gateway : all)
             cluster.act(gateway, [&](WiredSide& side, Instant now) { side.close_disk(now, restarts); });
         cluster.run_for(20ms);
+        command_and_leave();
+    }
+    void command_and_leave() {
         sent_at = cluster.utc();
         cluster.send(0, wire::Command{valve, 7, {1, 2, 3, 4, 5}, cluster[0].now() + 60ms, true});
         cluster.run_for(20ms);
@@ -75,6 +81,19 @@ TEST_F(CommandAtClosedDisks, IsNotLeftForTheNextStartOnceItsRowIsWritten) {
     cluster.send(0, wire::CommandsWritten{cluster.now() + 1s, {}});
     cluster.run_for(2 * beat_period);
     EXPECT_TRUE(cluster[0].side->unsaved_commands().empty());
+}
+
+using CommandAtHungDisks = CommandAtClosedDisks;
+
+TEST_F(CommandAtHungDisks, IsWarnedOfAfterAPowerCut) {
+    hold_the_valve();
+    for (const std::size_t gateway : all) cluster[gateway].sync_time = 1min;
+    cluster.run_for(5s);
+    command_and_leave();
+    ASSERT_EQ(cluster[0].commands.size(), 1);
+    for (const std::size_t gateway : all) cluster[gateway].sync_time = 1ms;
+    start_all_again(false);
+    EXPECT_TRUE(warns(history()));
 }
 
 }  // namespace

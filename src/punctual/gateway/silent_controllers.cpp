@@ -24,6 +24,8 @@ constexpr Duration sure_silence = timing::notice + 500ms;
 constexpr Duration time_to_settle = 3 * timing::notice;
 /// For the errors in the time of a gateway's failure, and in the date of a command.
 constexpr Duration slack = 500ms;
+/// Then the disks count as failed, and controllers send no more commands.
+constexpr Duration carrying_with_hung_disks = 5s;
 
 struct SavedController {
     std::uint64_t instance = 0;
@@ -248,6 +250,8 @@ std::optional<WrittenCommands::Warning> SilentControllers::warning_of(Instant no
     const Instant carried_until = last + (silent.may_be_cut_off_with_one ? timing::notice : slack);
     const std::optional<Instant> written = written_to(instance, silent);
     if (written > carried_until) return std::nullopt;
+    // The date is that of the last note. If the disks hung then, the gateways ran on without writing another.
+    if (silent.saved_date) last = std::max(last, std::min(last + carrying_with_hung_disks, started_at_));
     WrittenCommands::Warning warning{
         .controller = instance,
         .valves = silent.valves,
