@@ -4,4 +4,4 @@
 - **Showed as** a fail-safe event for a valve that stood at a later command, in 3 of 3 runs with a client that had not been rebuilt.
 - **Cause.** That client takes every recalled row that is no action for a receipt, and gateways let it in, since the wire's version was the same.
 - **Fix.** The wire is version 7. The new air stops the plant at the upgrade anyway, and controllers of 0.4.0 also don't say which commands they have written. A field of their own for starts would have mended only this one case.
-- **Test.** None of its own: a gateway turns away any other version of the wire, which `tests/host` checks.
+- **Test.** None of its own. `test_it_names_a_client_of_another_version` shows that such a client is turned away.
