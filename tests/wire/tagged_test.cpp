@@ -23,7 +23,7 @@ Directory small_directory() { return {7, {{"GW-1", Address{1}, Role::gateway}}, 
 TEST(Tagged, TheBytesAreThoseOfTheManual) {
     Buffer bytes;
     encode_message<wire::ToPeer>(bytes, wire::DirectoryStamp{3, 300});
-    EXPECT_EQ(bytes, (Buffer{6, 0x4a, 5, 0x08, 3, 0x10, 0xac, 0x02}));
+    EXPECT_EQ(bytes, (Buffer{7, 0x4a, 5, 0x08, 3, 0x10, 0xac, 0x02}));
 }
 
 TEST(Tagged, ExtremeValuesComeBack) {
