@@ -47,6 +47,11 @@ class History(ServingTest):
         numbering = json.loads((self.state / "numbering.json").read_text())
         del numbering["last_rows"]
         (self.state / "numbering.json").write_text(json.dumps(numbering))
+        # Nor did its stores keep the first lists, from which gateways would learn the loop.
+        for gateway in GATEWAYS:
+            with contextlib.closing(sqlite3.connect(self.state / "gateways" / gateway / "disk/store.sqlite")) as store:
+                store.execute("DELETE FROM notes WHERE name = 'directory-first'")
+                store.commit()
         shutil.rmtree(self.scratch / "home")
         self.run_plant()
         ask = [os.environ["PUNCTUAL"], "history", "PIC-1"]
