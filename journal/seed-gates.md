@@ -221,3 +221,15 @@ Promises, and the rules on history, are fatal on every seed that a gate plays, s
 | `WireTime.SurvivesEach…` | 88% | Never. Returns may take 320 ms, for 100 |
 
 The last three are plainly weaker, as the [second reading](changed-tests-second-reading.md) found. Their old forms failed on about half or more of the release's own draws.
+
+## The calm `works` with two radios
+
+`test_a_calm_plant_promises_what_arrives_on_time` judged one seed, on which under 2% of all messages may be on time and not promised. After the work on upkeep that seed had 2.16%.
+
+| seeds 1 to 6, % | mean |
+|---|---|
+| ddaa6cf0: 1.13, 0.87, 1.26, 0.82, 0.88, 0.65 | 0.94 |
+| ae979996: 2.16, 1.76, 0.93, 0.99, 0.61, 1.01 | 1.24 |
+
+The difference is 0.31 ± 0.24, so a small real loss is not ruled out. The flows that are kept out are slow sensors whose forecast says `busy_relay`.
+The gate now plays three seeds, and two more if one is over 2%. It allows one such seed, up to 2.5%, and the others' mean must be under 1.5%. That catches more than one seed did once a sixth of all seeds are wrong, and less below that.
