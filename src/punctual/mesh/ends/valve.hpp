@@ -32,7 +32,7 @@ public:
     void on_grant(Instant now, const Grant& grant);
     void on_wakeup(Instant now);
     [[nodiscard]] Instant next_wakeup() const;
-    [[nodiscard]] const FlowSpec& flow() const { return flow_; }
+    [[nodiscard]] const FlowSpec& flow() const { return reporter_.spec(); }
     [[nodiscard]] FailSafeLog& fail_safes() { return fail_safes_; }
 
 private:
@@ -74,9 +74,13 @@ private:
     void run_watchdog(Instant now);
     void report_fail_safes(Instant now);
 
-    FlowSpec flow_;
     Instant device_started_;
-    EndContext context_;
+    Carrier& carrier_;
+    const MessageKey& key_;
+    const OwnKeys* keys_;  ///< For a former key.
+    BootCounter& flash_;
+    Random& random_;
+    DropSink& drops_;
     DeviceListener& listener_;
     const FreshClock& clock_;
     Reporter reporter_;

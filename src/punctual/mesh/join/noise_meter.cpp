@@ -39,6 +39,12 @@ NoiseMeter::NoiseMeter(JoinState& state)
     noise_dbm_.values.fill(noise_floor_dbm(state.hardware));
 }
 
+void NoiseMeter::set_task(Task task) {
+    task_ = task;
+    samples_ = task == Task::silence || task == Task::scan ? std::make_unique<Samples>() : nullptr;
+    sure_samples_ = task == Task::silence ? std::make_unique<Samples>() : nullptr;
+}
+
 Channel NoiseMeter::next_channel() {
     const std::vector<Channel>& band = state_.hardware.channels;
     return band[taken_++ * wide_stride(band.size()) % band.size()];
@@ -50,7 +56,7 @@ void NoiseMeter::measure(Channel channel) {
 }
 
 void NoiseMeter::measure_silence(Instant now, Instant end) {
-    if (std::exchange(task_, Task::silence) != Task::silence) samples_ = sure_samples_ = {};
+    if (task_ != Task::silence) set_task(Task::silence);
     scanned_at_ = silence_end_ = end;
     // Samples of one channel that follow each other would meet the same burst.
     left_ = state_.hardware.channels.size();
@@ -72,8 +78,8 @@ void NoiseMeter::judge_silence() {
     ByChannel<float> bursts_dbm;
     std::optional<Channel> calmest;
     for (const Channel channel : state_.hardware.channels) {
-        if (!samples_[channel].empty()) noise_dbm_[channel] = quantile(samples_[channel], 4, 5);
-        const auto& sure = sure_samples_[channel];
+        if (!(*samples_)[channel].empty()) noise_dbm_[channel] = quantile((*samples_)[channel], 4, 5);
+        const auto& sure = (*sure_samples_)[channel];
         // The loudest may be a frame of a node whose call was not heard.
         bursts_dbm[channel] = sure.size() > 1 ? quantile(sure, sure.size() - 2, sure.size() - 1) : noise_dbm_[channel];
         if (!calmest || bursts_dbm[channel] < bursts_dbm[*calmest]) calmest = channel;
@@ -85,8 +91,8 @@ void NoiseMeter::judge_silence() {
 }
 
 void NoiseMeter::scan(Instant now) {
-    if (std::exchange(task_, Task::scan) == Task::scan) return;
-    samples_ = {};
+    if (task_ == Task::scan) return;
+    set_task(Task::scan);
     left_ = samples_kept * state_.hardware.channels.size();
     sample_at_ = now;
 }
@@ -101,14 +107,15 @@ void NoiseMeter::on_energy(Instant now, Channel channel, float dbm) {
         if (all[channel].size() == samples_kept) all[channel].erase(all[channel].begin());
         all[channel].push_back(dbm);
     };
-    keep_in(samples_);
+    keep_in(*samples_);
     if (task_ == Task::silence) {
         if (state_.synced && now >= std::max(state_.synced->since, called_at_) + joining_time * cycle)
-            keep_in(sure_samples_);
+            keep_in(*sure_samples_);
         continue_silence(now);
         if (!measuring_) judge_silence();
     } else if (--left_ == 0) {
         end_scan(now);
+        set_task(Task::none);
     }
 }
 
@@ -116,18 +123,17 @@ void NoiseMeter::on_spot_check(Instant now, Channel channel, float dbm) {
     suspect_ = channel;
     loud_in_a_row_ = dbm >= noise_dbm_[channel] + notable_noise_db ? loud_in_a_row_ + 1 : 0;
     sample_at_ = now + (loud_in_a_row_ > 0 ? state_.random.between(0us, 2 * state_.timing.cycle()) : 0us);
-    if (loud_in_a_row_ == 0 && --left_ == 0) task_ = Task::none;
+    if (loud_in_a_row_ == 0 && --left_ == 0) set_task(Task::none);
     if (loud_in_a_row_ < loud_samples_for_a_scan) return;
-    task_ = Task::none;
+    set_task(Task::none);
     if (scans_.take(now, state_.random)) scan(now);
 }
 
 void NoiseMeter::end_scan(Instant now) {
-    task_ = Task::none;
     scanned_at_ = now;
     const std::vector<Channel>& band = state_.hardware.channels;
     const auto count_over = [&](Channel channel, float dbm) {
-        return std::ranges::count_if(samples_[channel], [&](float sample) { return sample >= dbm; });
+        return std::ranges::count_if((*samples_)[channel], [&](float sample) { return sample >= dbm; });
     };
     const auto excess_over = [&](Channel channel, float dbm) {
         const Channel calmest = std::ranges::min(band, {}, [&](Channel other) { return count_over(other, dbm); });
@@ -143,11 +149,11 @@ void NoiseMeter::end_scan(Instant now) {
     const int own_frames = cleared >= 0 ? samples_kept / 4 : 1;
     for (const Channel channel : band) {
         float& known = noise_dbm_[channel];
-        if (samples_[channel].empty()) continue;
+        if ((*samples_)[channel].empty()) continue;
         const bool has_risen = excess_over(channel, known + notable_noise_db) >= jammed_samples;
         const bool has_fallen = still_loud(channel) <= own_frames;
         if (!has_risen && !has_fallen) continue;
-        known = quantile(samples_[channel], 2, 3);
+        known = quantile((*samples_)[channel], 2, 3);
         changed_at_ = now;
     }
 }
@@ -186,7 +192,7 @@ Instant NoiseMeter::run(Instant now) {
         if (now < checked_at_ + gap * state_.timing.cycle() || !state_.synced || state_.runner.active() == nullptr)
             return never;
         checked_at_ = now;
-        task_ = Task::spot_check;
+        set_task(Task::spot_check);
         left_ = checked_channels;
         loud_in_a_row_ = 0;
         sample_at_ = now;

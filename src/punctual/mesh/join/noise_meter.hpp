@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "punctual/mesh/join/backoff.hpp"
 #include "punctual/mesh/join/join_state.hpp"
 
@@ -38,6 +40,8 @@ private:
     using Samples = ByChannel<Few<float, samples_kept>>;
     enum class Task : std::uint8_t { none, silence, spot_check, scan };
 
+    /// Forgets the samples of the last task.
+    void set_task(Task task);
     void measure(Channel channel);
     Channel next_channel();
     void continue_silence(Instant now);
@@ -51,8 +55,8 @@ private:
     JoinState& state_;
     ByChannel<float> noise_dbm_;
     Instant changed_at_ = Instant::min();
-    Samples samples_;
-    Samples sure_samples_;  ///< Those of the survey that were taken while no neighbour was joining.
+    std::unique_ptr<Samples> samples_;       ///< Only in a silence or a scan.
+    std::unique_ptr<Samples> sure_samples_;  ///< Only in a silence: those taken while no neighbour was joining.
     Instant called_at_ = Instant::min();
     std::size_t taken_ = 0;
     Task task_ = Task::none;
