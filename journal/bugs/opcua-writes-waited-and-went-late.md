@@ -6,3 +6,5 @@
 - **Fix.** Writes go through `bridge::WriteQueue`, dated by their arrival. See [the design](../writes-through-bridges.md).
 - **Cost.** A commanding caller's first session takes about a second longer to open.
 - **Test.** `QueuedWrites.NoneWaitsForAnotherValveOrBeyondItsTime`, and `test_writes.Writes.test_a_writes_age_counts_from_its_arrival`.
+  The latter once failed on a busy machine, by a race of its own: SIGSTOP takes hold only when the server's main thread gets a core, and until then the sockets' thread serves a write at once.
+  With the main thread starved, 16 of 21 writes were sent before the stop. None of 21 is, now that the test waits for the stop and for the write's arrival.

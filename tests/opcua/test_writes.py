@@ -2,6 +2,7 @@
 import os
 import signal
 import time
+from pathlib import Path
 
 from live_complex import ComplexTest
 from live_plant import children_of, eventually
@@ -17,6 +18,13 @@ def is_sent(client: Client, value: float, valve: str = "PV-1.OUT") -> bool:
     return bool(client("write", values=[[valve, "Float", value]]) == [SENT])
 
 
+def has_unread_bytes(port: int) -> bool:
+    """Whether the kernel holds any for a connection that was accepted at this port."""
+    table = map(str.split, Path("/proc/net/tcp").read_text().splitlines()[1:])
+    return any(local.endswith(f":{port:04X}") and state == "01" and not queues.endswith(":00000000")
+               for _, local, _, state, queues, *_ in table)
+
+
 class Writes(ServerTest):
     def test_a_writes_age_counts_from_its_arrival(self) -> None:
         self.run_plant()
@@ -24,7 +32,9 @@ class Writes(ServerTest):
         dcs = self.caller("dcs", "--command")
         eventually(lambda: is_sent(dcs, 1))
         server.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, server.pid, os.WSTOPPED)  # Until then, a thread may still serve the write at once.
         dcs("begin", request=write(2))
+        eventually(lambda: has_unread_bytes(self.port))
         time.sleep(0.3)
         server.send_signal(signal.SIGCONT)
         self.assertNotEqual(dcs("end"), [SENT])
