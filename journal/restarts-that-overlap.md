@@ -27,6 +27,7 @@ So nothing was missing from the place, and the whole loss was the processes' own
 - A caller's link beside one that works counts only from its first message, so a peer keeps the deputy's link until step 5.
 - Readers are not invited. They dial afterwards, in turn, which spreads their greetings out.
 - If the deputy fails to answer for a second, it is stopped as any gateway is. If a link is not there after a second, the restart goes on without it.
+- A deputy with fewer than two working peers can store nothing, so [the new program does not wait beside it](bugs/restart-beside-a-silent-peer.md).
 - A stop and a start, as by `systemctl restart`, can't overlap. They gain only step 5.
 
 Rejected on paper:

@@ -1,6 +1,7 @@
 """Gateways that are restarted while the plant runs."""
 import json
 import os
+import re
 import shlex
 import shutil
 import signal
@@ -143,15 +144,30 @@ class ByItself(ServingTest):
 
     def test_the_new_program_has_its_links_before_its_deputy_gives_any_up(self) -> None:
         self.start_controller()
+        standby = self.start("controller", "--standby")
+        eventually(lambda: tcp_links(standby.pid) >= len(GATEWAYS))
+        eventually(self.readings)
         deputy, pipe = self.restart_half_way()
-        # The new program waits a while for this peer's answer.
-        peer = children_of(self.running)["GW-3"]
-        os.kill(peer, signal.SIGSTOP)
-        self.addCleanup(os.kill, peer, signal.SIGCONT)
+        # The new program waits a while for its call.
+        standby.send_signal(signal.SIGSTOP)
         pipe.write_text("\n")
         # Those to the air, the peers and the controller.
         eventually(lambda: tcp_links(self.gateway.pid) >= 4)
         self.assertGreaterEqual(tcp_links(deputy), 4)
+
+    def test_it_counts_as_away_while_its_deputy_reaches_one_disk(self) -> None:
+        self.start_controller()
+        peer = children_of(self.running)["GW-3"]
+        os.kill(peer, signal.SIGSTOP)
+        self.addCleanup(os.kill, peer, signal.SIGCONT)
+        outcome = self.folder / "restart.outcome"
+        outcome.unlink(missing_ok=True)
+        _, pipe = self.restart_half_way()
+        time.sleep(4)
+        pipe.write_text("\n")
+        eventually(outcome.exists)
+        away = eventually(lambda: re.search(rb"after (\d+) ms away", outcome.read_bytes()))
+        self.assertGreater(int(away[1]), 2000)
 
     def test_it_starts_afresh_if_its_deputy_hangs(self) -> None:
         deputy, pipe = self.restart_half_way()

@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration deputy_limit = 1s;
 constexpr Duration reaping_gap = 20ms;
+constexpr Duration report_gap = 20ms;
 
 }  // namespace
 
@@ -36,6 +37,15 @@ std::optional<DeputyAnswer> Deputy::ask(const DeputyRequest& request) {
     link_->flush();
     loop_.run_until([this] { return answer_ || has_left_; }, deputy_limit);
     return std::exchange(answer_, std::nullopt);
+}
+
+bool Deputy::serve_until(const std::function<bool()>& done, Duration patience) {
+    for (const net::MachineTime limit = net::machine_now() + patience; net::machine_now() < limit;) {
+        const std::optional<DeputyAnswer> report = ask({DeputyRequest::Step::report});
+        if (!report) return false;
+        if (report->stranded_at || loop_.run_until(done, report_gap)) break;
+    }
+    return true;
 }
 
 void Deputy::relieve() {

@@ -15,6 +15,7 @@ struct DeputyRequest {
     enum class Step : std::uint8_t {
         free_ports,
         invite,      ///< The new program is listening.
+        report,      ///< Any number of times.
         give_place,  ///< It serves on all the same.
         leave,       ///< The new program has taken the radios. The deputy's end is the answer.
     };
@@ -25,13 +26,14 @@ struct DeputyRequest {
     static auto fields(auto& self) { return std::tie(self.step, self.has_earlier_place); }
 };
 
-/// Each of the first three steps fills one field.
 struct DeputyAnswer {
     std::vector<std::string> dialled;  ///< As `LinkWire::dialled_out_of_turn`.
     std::uint64_t invited = 0;
     Buffer place;
+    /// In every answer: since when it has reached fewer than two disks, if so. It has none of its own.
+    std::optional<Instant> stranded_at;
 
-    static auto fields(auto& self) { return std::tie(self.dialled, self.invited, self.place); }
+    static auto fields(auto& self) { return std::tie(self.dialled, self.invited, self.place, self.stranded_at); }
 };
 
 /// The deputy's process, as the new program sees it.
@@ -41,6 +43,9 @@ public:
 
     /// Runs the loop meanwhile. Nothing if the deputy has ended, or hangs.
     std::optional<DeputyAnswer> ask(const DeputyRequest& request);
+    /// Runs the loop until `done` holds or `patience` is over, but only for as long as the deputy can serve.
+    /// False if it fails to answer.
+    bool serve_until(const std::function<bool()>& done, Duration patience);
     /// Has it leave, and runs the loop until it has closed its links. One that hangs is killed.
     void relieve();
     /// Stops it as any gateway is stopped, and returns when it has ended.

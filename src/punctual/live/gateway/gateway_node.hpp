@@ -37,7 +37,7 @@ public:
     void count(Tally& tally);
     /// Whether it was at work at the last count, and has all that the last start had, or has waited long for it.
     [[nodiscard]] bool has_recovered() const;
-    /// From when the last start stopped serving until `Gateway::back_at`.
+    /// From when the last start, or its deputy, could no longer serve until `Gateway::back_at`.
     [[nodiscard]] std::optional<Duration> time_away() const;
     [[nodiscard]] Instant now() const { return waker_.clock().now(); }
     [[nodiscard]] bool disk_fails() const { return gateway_.counters().disk_fails; }
@@ -109,6 +109,7 @@ private:
     Faults faults_;
     std::optional<std::vector<std::function<void(Instant)>>> early_events_{std::in_place};
     Instant away_from_;
+    std::optional<Instant> deputy_stranded_at_;
     GatewayFigures figures_;
     std::string trouble_;
     host::Waker waker_;

@@ -107,10 +107,12 @@ std::optional<Buffer> GatewayNode::overlap(Deputy& deputy, bool has_earlier_plac
     open_doors({freed->dialled.begin(), freed->dialled.end()});
     const std::optional<DeputyAnswer> asked = deputy.ask({Step::invite});
     if (!asked) return std::nullopt;
-    waker_.loop().run_until(
-        [&] { return radios_.can_take() && !wire_.dialling() && wire_.callers() >= asked->invited; }, linking_patience);
+    const auto is_linked = [&] { return radios_.can_take() && !wire_.dialling() && wire_.callers() >= asked->invited; };
+    if (!deputy.serve_until(is_linked, linking_patience)) return std::nullopt;
     std::optional<DeputyAnswer> given = deputy.ask({Step::give_place, has_earlier_place});
-    return given ? std::optional(std::move(given->place)) : std::nullopt;
+    if (!given) return std::nullopt;
+    deputy_stranded_at_ = given->stranded_at;
+    return std::move(given->place);
 }
 
 bool GatewayNode::has_recovered() const {
@@ -121,7 +123,7 @@ bool GatewayNode::has_recovered() const {
 
 std::optional<Duration> GatewayNode::time_away() const {
     const std::optional<Instant> back_at = gateway_.back_at();
-    return back_at ? std::optional(*back_at - away_from_) : std::nullopt;
+    return back_at ? std::optional(*back_at - deputy_stranded_at_.value_or(away_from_)) : std::nullopt;
 }
 
 void GatewayNode::leave_earlier_place(Instant now) const { keep_place(folder_ / place_file, gateway_.leave(now)); }
@@ -136,6 +138,11 @@ void GatewayNode::serve_as_deputy(net::Descriptor socket, Instant forked_at) {
             return;  // Another program has taken the port. The loops matter more.
         }
     });
+    const auto has_two_disks = [this] { return gateway_.counters().working_peers >= 2; };
+    Instant had_two_disks_at = forked_at;
+    const net::Ticker disks_watch(loop, beat_period, [&] {
+        if (has_two_disks()) had_two_disks_at = now();
+    });
     const int socket_number = socket.number();
     const std::unique_ptr<net::Link> successor = net::local_link(loop, std::move(socket));
     bool is_relieved = false;
@@ -143,7 +150,10 @@ void GatewayNode::serve_as_deputy(net::Descriptor socket, Instant forked_at) {
         const std::optional<DeputyRequest> request = tagged::decode<DeputyRequest>(bytes);
         is_relieved = request && request->step == Step::leave;
         if (is_relieved) return loop.stop();
-        if (request) successor->send(tagged::encoded(answer(*request, forked_at)));
+        if (!request) return;
+        DeputyAnswer reply = answer(*request, forked_at);
+        if (!has_two_disks()) reply.stranded_at = had_two_disks_at;
+        successor->send(tagged::encoded(reply));
     }});
     loop.run();
     if (!is_relieved) return leave();
@@ -166,6 +176,7 @@ DeputyAnswer GatewayNode::answer(const DeputyRequest& request, Instant forked_at
         return {.dialled = wire_.dialled_out_of_turn()};
     }
     if (request.step == Step::invite) return {.invited = wire_.invite()};
+    if (request.step == Step::report) return {};
     // It must not dial again, and take them back.
     radios_.watch_link([this](bool /*up*/) { radios_.let_go(); });
     if (!radios_.trouble().empty()) radios_.let_go();
