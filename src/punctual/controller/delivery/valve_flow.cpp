@@ -39,9 +39,6 @@ constexpr Duration receipt_rounding = 6ms;
 // A short frame and the radio's turn, with no wait for a slot.
 constexpr Duration shortest_hop = 1ms;
 
-// A valve that has rejoined looks for a way for the report of its start every 2 s.
-constexpr Duration time_to_report_start = 2500ms;
-
 // For this long after a valve has got its file, the commands that it refused explain its mark.
 constexpr Duration refusals_memory = 60s;
 
@@ -137,8 +134,6 @@ bool ValveFlow::hand_over(Sent& sent) {
                 "no answering gateway has a way to the valve");
     } else if (!charge_.may_use_term()) {
         give_up(DropReason::no_route, "no answering gateway has heard the valve since it started");
-    } else if (awaits_position_) {
-        give_up(DropReason::no_route, "the gateways have restarted, and the valve may yet report that it has too");
     } else if (may_be_fenced()) {
         give_up(DropReason::no_gateway, "another controller may have taken over while its gateway was not heard");
     } else if (expires <= now) {
@@ -190,31 +185,14 @@ void ValveFlow::on_action(const wire::HistoryRow& action) {
     state_.on_action(now, action, now - std::clamp<Duration>(age, 0us, std::chrono::years{1}));
 }
 
-Duration ValveFlow::watchdog_time() const {
-    return watchdog_.reported().value_or(listed_watchdog_ > 0us ? listed_watchdog_ : default_watchdog(listed()));
-}
-
 void ValveFlow::describe(FlowStatus& status) const {
-    state_.describe(status, around().now, spec().deadline, watchdog_time());
-}
-
-bool ValveFlow::is_unheard_since_blackout() const {
-    // A controller that has started since is told of the valve's fence, if any gateway has heard that.
-    return !charge_.may_use_term() || last_shown_ < around().gateways.blackout_ended_at();
-}
-
-bool ValveFlow::may_have_restarted(Lookout& lookout) const {
-    if (!is_unheard_since_blackout() && lookout.passed(start_known_by_)) return false;
-    FlowStatus valve;
-    describe(valve);
-    return valve.last_confirmed && !lookout.passed(valve.last_confirmed->obeyed + watchdog_time());
+    const Duration by_row = listed_watchdog_ > 0us ? listed_watchdog_ : default_watchdog(listed());
+    state_.describe(status, around().now, spec().deadline, watchdog_.reported().value_or(by_row));
 }
 
 void ValveFlow::on_arrival(Address /*gateway*/, const Arrival& receipt) {
     heard(receipt.sent_after);
     charge_.on_shown(receipt.serial + 1);
-    start_known_by_ = Instant::min();
-    last_shown_ = around().now;
     state_.on_receipt({.serial = receipt.serial,
                        .at = around().time_of_day(receipt.sent_after),
                        .uncertainty = receipt.uncertainty,
@@ -246,8 +224,6 @@ void ValveFlow::set_unreadable(bool unreadable) {
 }
 
 void ValveFlow::on_proof(const Proof& proof) {
-    if (is_unheard_since_blackout()) start_known_by_ = around().now + time_to_report_start;
-    last_shown_ = around().now;
     charge_.on_shown(proof.next_serial);
     heard(proof);
     if (const auto verdict = proof.path ? proof.path->verdict : proof.verdict)
@@ -363,7 +339,8 @@ FlowStatus ValveFlow::status() const {
     Lookout lookout(around().now);
     status.vacant = around().last_receipt == never && charge_.may_ask(lookout, has_way());
     const auto route = routes_.best(around().now, around().gateways);
-    status.reachable = route && may_send() && !may_be_fenced() && sent_.size() < max_unsettled && !awaits_opening();
+    status.reachable =
+        route && charge_.may_use_term() && !may_be_fenced() && sent_.size() < max_unsettled && !awaits_opening();
     if (route) status.least_delay = route->gateway->lag.measured(Direction::down) + route->path.hops * shortest_hop;
     if (charge_.held()) status.commands_per_second = commands_per_second();
     if (!rival().empty()) {
@@ -506,7 +483,6 @@ bool ValveFlow::has_way() const {
 void ValveFlow::review_charge(Lookout& lookout) {
     const bool needs_it = is_wanted() || !awaiting_votes_.empty();
     if (charge_.review(lookout, {needs_it, !charge_.held() && has_way(), opened(), past_is_unknown()})) take_charge();
-    awaits_position_ = charge_.held() && !told_in_charge_ && may_have_restarted(lookout);
     const bool expected = expects_gain_;
     if (expected && !charge_.expects_gain(lookout, opened())) end_wait_for_votes(lookout);
     if (is_handing_over() && (!is_open() || !charge_.held() || lookout.passed(hands_over_by_))) {
@@ -517,7 +493,7 @@ void ValveFlow::review_charge(Lookout& lookout) {
         if (charge_.held()) around().checkpoint_awaited = true;
         charge_.release();
     }
-    if (!awaits_position_ && std::exchange(told_in_charge_, charge_.held()) != charge_.held()) {
+    if (std::exchange(told_in_charge_, charge_.held()) != charge_.held()) {
         around().notices.emplace_back(ChargeChange{spec().id, charge_.held()});
         gain_untold_ = charge_.held() && !expected;
     }
@@ -557,7 +533,7 @@ bool ValveFlow::awaits_opening() const {
 }
 
 void ValveFlow::review_openings(Lookout& lookout) {
-    const bool can_send = review_route() && may_send() && !may_be_fenced();
+    const bool can_send = review_route() && charge_.may_use_term() && !may_be_fenced();
     const std::optional<Serial> next = charge_.next_serial();
     if (!next) return;
     lookout.passed(around().gateways.back_at() + shortest_listening);

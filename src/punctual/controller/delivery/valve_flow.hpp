@@ -104,12 +104,6 @@ private:
     [[nodiscard]] bool has_way() const;
     /// Says why no controller has the valve, if it is the gateways that keep this one from taking it.
     void explain_vacancy(FlowStatus& status) const;
-    [[nodiscard]] bool is_unheard_since_blackout() const;
-    /// Whether `last_confirmed` is from before the gateways started, and the valve may yet report a restart.
-    bool may_have_restarted(Lookout& lookout) const;
-    /// The valve has shown what it has had, and the application is not waiting to be told where it stands.
-    [[nodiscard]] bool may_send() const { return charge_.may_use_term() && !awaits_position_; }
-    [[nodiscard]] Duration watchdog_time() const;
     void review_charge(Lookout& lookout);
     void take_charge();
     /// See `ControllerConfig::sends_openings`.
@@ -145,10 +139,7 @@ private:
     Charge charge_;
     bool told_in_charge_ = false;
     bool gain_untold_ = false;
-    bool awaits_position_ = false;  ///< The valve is held, but that is not told while it `may_have_restarted`.
-    Instant start_known_by_ = Instant::min();
-    Instant last_shown_ = long_ago;  ///< When the last proof or receipt came.
-    bool unreadable_ = false;        ///< The valve says that it can't open its commands.
+    bool unreadable_ = false;  ///< The valve says that it can't open its commands.
     /// The application has opened a vacant valve, and may command it at once. Those commands wait for the votes.
     bool expects_gain_ = false;
     std::vector<Sent> awaiting_votes_;
