@@ -15,3 +15,4 @@ In a plant of over three gateways, one may have an old receipt and none of what 
 
 **Test.** `RemovedValve.*`.
 - **Then** its tester, a model, showed that the warning ended 5 s after the removal, while a valve with a long watchdog moved later. It now lasts until the watchdog of the last lists that had the valve has run out. A gateway that has started since does not know that watchdog, and an export's warning does not name the valve. `RemovedValve.WithALongWatchdogIsWarnedOfUntilThatHasRunOut`.
+- **Still open,** found by the next tester: all gateways restart within 5 s of the removal. The watchdog would have to be in the valves' note, and that note saved at a removal. `KnownIssueIsNotWarnedOfUntilItsWatchdogIfAllGatewaysRestartAsItGoes`.

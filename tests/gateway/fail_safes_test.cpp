@@ -2,6 +2,7 @@
 
 #include "gateway/cluster.hpp"
 #include "punctual/values/payload_format.hpp"
+#include "support/known_issue.hpp"
 
 namespace punctual::testing {
 namespace {
@@ -84,7 +85,7 @@ TEST_F(FailSafeRows, ThatAreReportedWithAndWithoutTheirValueAreOneWithIt) {
 /// The valve fails safe as it is removed, and may have no way left to say so.
 class RemovedValve : public ::testing::Test {
 protected:
-    void remove(bool with_device) {
+    void remove(bool with_device, Duration then = 10s) {
         Directory& lists = cluster.directory;
         const Address device = lists.flows.at(number(valve)).spec.device;
         std::erase_if(lists.flows, [&](const FlowEntry& flow) {
@@ -94,8 +95,15 @@ protected:
         ++lists.version;
         cluster.act(0, [&](WiredSide& side, Instant now) { side.follow(now, lists); });
         removed_at = cluster.utc();
-        cluster.run_for(10s);
+        cluster.run_for(then);
         ASSERT_EQ(cluster[1].side->directory().version, lists.version);
+    }
+    void list_watchdog(Duration watchdog) {
+        cluster.directory.instruments.add({.flow = valve, .watchdog = watchdog});
+        ++cluster.directory.version;
+        cluster.act(0, [&](WiredSide& side, Instant now) { side.follow(now, cluster.directory); });
+        cluster.run_for(1s);
+        cluster.directory.instruments = {};
     }
     void obey(std::size_t gateway) {
         obeyed = cluster.hear(gateway, valve);
@@ -138,16 +146,22 @@ TEST_F(RemovedValve, ThatGoesWithItsDeviceLeavesAWarningForJustThatTime) {
 }
 
 TEST_F(RemovedValve, WithALongWatchdogIsWarnedOfUntilThatHasRunOut) {
-    cluster.directory.instruments.add({.flow = valve, .watchdog = 20s});
-    ++cluster.directory.version;
-    cluster.act(0, [&](WiredSide& side, Instant now) { side.follow(now, cluster.directory); });
-    cluster.run_for(1s);
+    list_watchdog(20s);
     obey(0);
-    cluster.directory.instruments = {};
     remove(true);
     cluster.run_for(30s);
     EXPECT_EQ(warnings(19500ms), gateways);
     EXPECT_EQ(warnings(25s), 0);
+}
+
+TEST_F(RemovedValve, KnownIssueIsNotWarnedOfUntilItsWatchdogIfAllGatewaysRestartAsItGoes) {
+    list_watchdog(20s);
+    obey(0);
+    remove(true, 1s);
+    for (std::size_t gateway = 0; gateway < gateways; ++gateway) cluster.power_off(gateway);
+    for (std::size_t gateway = 0; gateway < gateways; ++gateway) cluster.start(gateway);
+    cluster.run_for(40s);
+    expect_known_issue(warnings(19500ms), {.right = gateways, .at_worst = 0});
 }
 
 TEST_F(RemovedValve, IsWarnedOfUntilItReportsToAnyGateway) {
