@@ -200,8 +200,8 @@ TEST_F(Sinks, TellBareReceiptsFromWholeOnesOfEverySize) {
                 Receipts receipts;
                 log.arrivals.clear();
                 while (receipts.size() < count) {
-                    const Payload payload(bytes, static_cast<std::uint8_t>(++serial));
-                    if (is_bare) log.commands[{valve_flow.id, serial}] = payload;
+                    const PayloadBytes payload(bytes, static_cast<std::uint8_t>(++serial));
+                    if (is_bare) log.commands[{valve_flow.id, serial}] = Payload(payload.begin(), payload.end());
                     receipts.push_back({.serial = serial, .payload = payload, .at = start, .is_bare = is_bare});
                 }
                 Message message = to_message(receipts, valve_flow, key);

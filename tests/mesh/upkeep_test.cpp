@@ -313,6 +313,16 @@ TEST_F(SmallBudget, RestsWhileFlowsThatAreGivenUpAreShedAndNoLonger) {
     EXPECT_GE(heartbeats().size(), 95);
 }
 
+TEST_F(SmallBudget, EndsItsRestOnceItsWayHasLongBeenClear) {
+    for (int spell = 0; spell < 10; ++spell) {
+        carrier.crowded = true;
+        run_for(5min);
+        carrier.crowded = false;
+        run_for(26s);
+        for (int span = 0; span < 8; ++span) EXPECT_GE(heartbeats().size(), 95);
+    }
+}
+
 TEST_F(SmallBudget, TakesEverLongerTurnsOnACrowdedWayUntilItIsAdmitted) {
     carrier.crowded = true;
     Duration turn{};

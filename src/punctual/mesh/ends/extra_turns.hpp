@@ -12,7 +12,8 @@ class ExtraTurns {
 public:
     /// Whether the flow may send them now.
     bool follow(Instant now, bool admitted, bool crowded, Random& random) {
-        if (admitted) *this = {};
+        if (crowded) crowded_at_ = now;
+        if (admitted || now - clear_for_good >= crowded_at_) *this = {};
         if (admitted || now < rests_until_) return admitted;
         began_ = std::min(began_, now);
         met_crowd_ |= crowded;
@@ -29,10 +30,13 @@ private:
     /// For a first trial, and for word of the admission.
     static constexpr Duration first_turn = 8s;
     static constexpr Duration longest_turn = 64s;
+    /// A lossy way seems crowded too, and a flow is to be back within a minute of a fault's end.
+    static constexpr Duration clear_for_good = 25s;
 
     Duration turn_ = first_turn;
     Instant began_ = never;
     Instant rests_until_ = Instant::min();
+    Instant crowded_at_ = never;
     bool met_crowd_ = false;  ///< In this turn.
 };
 
