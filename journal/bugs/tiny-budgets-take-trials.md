@@ -5,7 +5,7 @@
 - **Causes.** The tester guessed at ordinary trials, and a trace of the controller's verdicts showed two causes.
   1. The ten kept the last relay deaf, so its hop warned. A fast flow keeps a trial's air under a warning, and a slow one does not. So the ten had that air for 65% of the time, and the vital valve's commands were spare. Those missed, which kept it marked.
   2. A budget of three misses lacks answers every few commands. Each answer then began a new trial, with air and no rest.
-- **Fix,** in `Flow::run_trial`. Under a hop's warning, a valve keeps its air if it has priority 0, whatever its pace. A lesser valve whose budget can't outlast an answer keeps its air for as long as one answer may take, and then rests for 2 to 20 s, however often its trial starts again.
+- **Fix,** in `Flow::run_trial`. Under a hop's warning, a fast valve keeps its air only if it has priority 0. A lesser valve whose budget can't outlast an answer keeps its air for as long as one answer may take, and then rests for 2 to 20 s, however often its trial starts again.
 
 | in the story's line of three hops | the vital valve is promised throughout | share of its commands that arrive |
 |---|---|---|
@@ -18,6 +18,7 @@
 
 - **What failed.** [Two filters](hopeless-valves-got-endless-trials.md) on the trials for lack of answers had each moved the harm to a neighbouring case. Only taking the air from warned lesser valves left the vital one with a fifth of its commands on half of the seeds with q = 0.9. Six lucky seeds made the first rule look sufficient.
 - **A regression on the way,** found by the fix's tester, a model. With spare room until admission, a lone valve at 20 ms never returned, since a gateway thins its spare commands. Rests that began with commands which had been spare brought it back after over 60 s on 5 of 16 seeds. Now it is back in time on all 16: `AVeryFastLesserOneReturnsAfterAnOutage`.
-- **Cost.** In that tester's simulated plant with a bad link, marked valves of priority 0 took the sensors' share from 0.78 to 0.60, over 20 seeds. One live pair showed 0.47 and 0.43. The first rule moved the share by -0.26 ± 0.24 points on 30 small plants, and by +0.31 ± 0.74 on 14 further lossy skids (`tools/compare_builds.py`). Lesser valves that are warned get fewer commands through, and return later.
+- **Undone.** The first rule at first gave slow valves of priority 0 that air too, and the table was measured so. On a bad link they then took sound sensors' share from 0.78 to 0.60 over 20 simulated seeds, and from 0.58 to 0.30 live.
+- **Cost.** The first rule moved the share by -0.26 ± 0.24 points on 30 small plants, and by +0.31 ± 0.74 on 14 further lossy skids (`tools/compare_builds.py`). Lesser valves that are warned get fewer commands through, and return later.
 - **Still open.** Lesser valves that are admitted can keep a relay so busy that the vital one is marked. No level sheds commands (N46). `KnownIssueAdmittedLesserOnesKeepARelaySoBusyThatAVitalOneIsMarked`.
-- **Tests.** `StarvedValves.LesserOnesWithTinyBudgetsTakeNoTrialsThatGetAVitalOneMarked` and `AVitalOneGetsItsCommandsThoughLesserOnesKeepItsRelayBusy`.
+- **Tests.** `StarvedValves.LesserOnesWithTinyBudgetsTakeNoTrialsThatGetAVitalOneMarked`, and for the marked vital valve that starves, `KnownIssueAMarkedVitalOneGetsFewCommandsWhileLesserOnesKeepItsRelayBusy`.

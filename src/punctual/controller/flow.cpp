@@ -312,8 +312,7 @@ bool Flow::misses_too_often(Lookout& lookout) {
 
 Cause Flow::run_trial(Lookout& lookout, Cause trouble) {
     // While old misses age, or a hop warns a fast flow, the path can prove itself.
-    const bool warned = trouble == Cause::weak_link && !path_.weak();
-    const bool only_warned = warned && pace_.last() <= fast_pace;
+    const bool only_warned = trouble == Cause::weak_link && !path_.weak() && pace_.last() <= fast_pace;
     // A valve that sends its whole budget within its deadline and a receipt's way would lack answers on any path.
     constexpr Duration receipts_way = 200ms;
     const bool is_valve = spec_.direction == Direction::down;
@@ -334,9 +333,8 @@ Cause Flow::run_trial(Lookout& lookout, Cause trouble) {
         trial_.stop(around_.now);
         if (trouble == Cause::weak_link) trial_.on_weak_link(around_.now);
     }
-    // A relay is deaf while it passes a command on, so commands may be why a hop warns. There only priority 0 keeps its
-    // air, at any pace.
-    const bool keeps_air = warned && is_valve ? spec_.priority == 0 : only_warned || lacks_answers || takes_turns;
+    // A relay is deaf while it passes a command on, so lesser valves may be why a hop warns.
+    const bool keeps_air = (only_warned && (!is_valve || spec_.priority == 0)) || lacks_answers || takes_turns;
     spare_ = is_spare(lookout, keeps_air ? Cause::none : trouble);
     // A small budget is the first rule that lost messages trip, but a larger one would not help.
     if (trouble == Cause::budget_spent && budget_left() >= reserve(budget_) && trial_.loses_most())
