@@ -46,7 +46,7 @@ To see why the system has its shape, read these five first: [a schedule instead 
 ## Testing
 
 - **Methods:** [the time of builds and tests](build-and-test-time.md); [the fault swarm](fault-swarm.md) and [its rules](swarm-rules.md); [judging history's warnings](warning-oracle.md); [the check from outside](outside-check.md) and [its rules](outside-check-rules.md), also [for the hop key](outside-check-and-the-hop-key.md); [what closing the wrong answers cost](cost-of-the-wrong-answers.md)
-- **Checks:** [testers after 0.4.0, and their leads](testers-after-0.4.0.md); [at 0.4.0](check-at-0.4.0.md); [trials of the last changes before 0.4.0](trials-before-0.4.0.md); [after rights and areas](check-after-rights-and-areas.md); [at 0.3.0](check-at-0.3.0.md); [after it, with the open leads](checks-after-0.3.0.md); [after store ids](check-after-store-ids.md); [after bids and refunds](check-after-last-fixes.md); [after the fixes to 0.3.0](check-after-the-fixes.md); [each fault of 0.2.0 and its test](faults-by-cause.md); [earlier leads](old-leads.md)
+- **Checks:** [testers after 0.4.0, and their leads](testers-after-0.4.0.md), and [in the speed work](testers-of-the-speed-work.md); [at 0.4.0](check-at-0.4.0.md); [trials of the last changes before 0.4.0](trials-before-0.4.0.md); [after rights and areas](check-after-rights-and-areas.md); [at 0.3.0](check-at-0.3.0.md); [after it, with the open leads](checks-after-0.3.0.md); [after store ids](check-after-store-ids.md); [after bids and refunds](check-after-last-fixes.md); [after the fixes to 0.3.0](check-after-the-fixes.md); [each fault of 0.2.0 and its test](faults-by-cause.md); [earlier leads](old-leads.md)
 - **Reviews:** [changed fault tests](review-of-changed-tests.md), and those since 779c9f2a, in a [second](changed-tests-second-reading.md) and a [third reading](eased-tests-third-reading.md); [arguments that no design could fix a bug](checked-limits.md); [strict tests and checkers](strict-tests.md); [gates on seeds](seed-gates.md); [small tests for the bugs of large plants](small-tests-of-large-bugs.md); [the promises that were weakened](weakened-promises.md); [the planned link layer](review-of-the-planned-link-layer.md); [changed tests after 0.4.0](changed-tests-after-0.4.0.md); [the gate of herding](herding-gate.md)
 
 ## The mesh of 0.2.0, since removed

@@ -35,7 +35,6 @@ About half of the finds in the fixes were new bugs of those fixes. Lending idle 
 
 ## Leads from reading
 
-- A stale `FILE.cursor` overrides `--after`, and lets a short JSON export of that name be emptied.
 - A device that restarts without one of its valves never reports that valve's saved actions. If `on_watchdog` ends the program, the note of an unreported action is cleared.
 - In a plant of two gateways, a power cut and one new disk may give no warning of lost commands. Nor may a gateway whose links are reset, and which is then cut off with its controller.
 - With five gateways or more, `last_confirmed` could be an older command.
@@ -43,7 +42,7 @@ About half of the finds in the fixes were new bugs of those fixes. Lending idle 
 - `CheckpointLoss::count` starts again after a total loss, so a standby that ran through two could promise on a refilled budget.
 - `MissedReadings::forget_serials` drops runs that a controller does not hold.
 - A sensor's long report may find no slot on its planned path, as a valve's did.
-- `backup` misses a gateway's move to `--disk`, and can save a drill without saying so. A restore that is killed late does not name the changed device files when it is run again.
+- `backup` can save a drill without saying so. A restore that is killed late does not name the changed device files when it is run again.
 - A first `scan_history` seems never to end if the same client starts a second.
 
 Nobody ran a real systemd, `dpkg -i`, or the fixes at Marrowind's size.
