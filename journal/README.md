@@ -9,7 +9,7 @@ To see why the system has its shape, read these five first: [a schedule instead 
 
 ## The mesh
 
-- **Its place in the program:** later scoreboards, on [draw 42](scoreboard-on-draw-42.md) and [draw 43](scoreboard-on-draw-43.md), and [that of 0.4.0](scoreboard-of-0.4.0.md); [where the main job's time goes](where-the-time-goes.md), [after 0.4.0](where-the-time-goes-after-0.4.0.md), also [live](where-the-time-goes-live.md); [its goals and rooflines](main-job-rooflines.md); [two meshes side by side](mesh-seam.md); [deleting the old one](deleting-the-old-mesh.md); [in real processes](mesh-live.md); [its scores](mesh-scoreboard.md); its check from outside, [first](check-planned-mesh.md) and [again](check-planned-mesh-again.md); [what faults leave behind](mesh-after-faults.md); [one way back for a stranded device](mesh-way-back.md); [why flows are slow to return](mesh-slow-returns.md); [flows that carried nothing](mesh-stuck-flows.md); [how near recovery is to its limits](mesh-recovery-rooflines.md)
+- **Its place in the program:** later scoreboards, on [draw 42](scoreboard-on-draw-42.md) and [draw 43](scoreboard-on-draw-43.md), and [that of 0.4.0](scoreboard-of-0.4.0.md), and [that after the cuts in upkeep](scoreboard-after-upkeep.md); [where the main job's time goes](where-the-time-goes.md), [after 0.4.0](where-the-time-goes-after-0.4.0.md), also [live](where-the-time-goes-live.md); [its goals and rooflines](main-job-rooflines.md); [two meshes side by side](mesh-seam.md); [deleting the old one](deleting-the-old-mesh.md); [in real processes](mesh-live.md); [its scores](mesh-scoreboard.md); its check from outside, [first](check-planned-mesh.md) and [again](check-planned-mesh-again.md); [what faults leave behind](mesh-after-faults.md); [one way back for a stranded device](mesh-way-back.md); [why flows are slow to return](mesh-slow-returns.md); [flows that carried nothing](mesh-stuck-flows.md); [how near recovery is to its limits](mesh-recovery-rooflines.md)
 - **Hard starts:** [a distant crowd](mesh-crowds.md); [devices that get power late](mesh-false-starts.md)
 - **Time and links:** [network time](mesh-network-time.md); [the survey](mesh-survey-and-parcels.md), and [its errors](mesh-noise-and-links.md); [links that change](mesh-following-links.md); [one record of their health](mesh-link-health.md)
 - **Plans:** [the scheduler](mesh-scheduler.md); [who plans](mesh-managing-plans.md); [changing plans](mesh-changing-plans.md); [delivering them sooner](mesh-plan-delivery.md); [standby plans](mesh-standby-plans.md); [dead relays](mesh-dead-relays.md); [gateways that return](mesh-gateways-that-return.md); [deaf and flapping gateways](mesh-trusting-gateways.md); [reaching relays](mesh-reaching-relays.md); [the survey on disk](mesh-stored-survey.md); [the plan on disk](mesh-stored-plans.md); [power dips](mesh-power-dips.md); [late gateways](mesh-late-gateways.md); [annexing a cell](mesh-annexing-a-cell.md)
