@@ -52,6 +52,29 @@ The simulator spends about 40 µs on a frame, with air and gateways. That is 1.6
 | `marrowind-1000`, a process and a TLS link for each device | | 989 at 35 s |
 
 At 9934f638, a second alarm of 30 s had a share of 0.997, with 16 flows and no valve marked. `marrowind-1000` under `run`, in 1,002 processes, had 0.997 in 10 s of its alarm, with hosts 4 ms late at p99.
+
+## Against the release, in turns
+
+The release 0.4.0 (d508a24b) and afa140a9 took turns at the alarm of 40 s, on a quiet machine of 32 cores. Each played twice, since time ran out before a third run. A cell has both runs, in order.
+
+| | d508a24b | afa140a9 |
+|---|---|---|
+| promised share | 0.9970; 0.9967 | 0.9981; 0.9989 |
+| the audit | passed; passed | **`bad_record` for 5 flows, in both** |
+| p99 of all messages' delay, ms | 173; 173 | 166; 169 |
+| the longest delay, ms | 618; 624 | 459; 445 |
+| hosts hear their radios, p99, ms | 3.7; 1.6 | 0.6; 0.6 |
+| the gateways among them | 2.8; 1.4 | 0.5; 0.5 |
+| the air's worst lag, ms | 47; 47 | 1.4; 1.0 |
+| cores that devices use in the alarm | 5.5; 5.4 | 4.4; 4.6 |
+| processor seconds of the whole run, of about 112 s | 1,336; 1,326 | 1,223; 1,234 |
+| seconds that the machine's cores waited for their host | 1.2; 0.6 | 0.6; 1.0 |
+
+On a machine this quiet, the release is already within 0.01 of the simulator. So these runs show prompter hosts, and say nothing of a busy machine. The p99 still misses the goal of 120 ms.
+
+**Open: five flows fall short of the scenario.** Those that the audit names are sensors with a period of 250 ms, such as `PT-1197.PV`, which sent 393 readings of 396. The cause was not traced, and the records were not kept.
+A guess is that they start over half a second late, now that a process starts 200 devices.
+
 ## What was wrong
 
 A temporary patch counted each kind of order in the air, and how late each timed one came. `perf` at 25 kHz showed when one process of devices was busy for long.
